@@ -16,4 +16,4 @@ has probes of its own.
 connection stays.
 
 **Cost.** A node that is paused for over 30 s loses its connections, and repeats the handshakes. A healthy cluster sends no pings, since
-health reports arrive every 20 s. The protocol is unchanged.
+health reports arrive every 20 s. The protocol is unchanged. Pings [now start earlier](timeouts-below-round-trip.md).

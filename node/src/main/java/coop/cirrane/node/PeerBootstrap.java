@@ -45,7 +45,9 @@ record PeerBootstrap(
     replicaThread.execute(this::connectPeers);
     transport.listen(Addresses.resolve(config.peerListenAddress()));
     if (sync.fetchCheckpointAtStart(
-        !hasUsableJournal || !bootstrapPeerIds.isEmpty(), beforeCheckpoint)) {
+        !hasUsableJournal || !bootstrapPeerIds.isEmpty(),
+        transport::hasOpenSocket,
+        beforeCheckpoint)) {
       replicaThread.execute(this::connectPeers);
     }
     sync.startBackfill(storage.getStore()::backfill, meterRegistry, onFailure);

@@ -46,6 +46,9 @@ public final class Tuning {
   /** The highest timeout, and so the longest message delay under which commits are certain. */
   public static final long MAX_TIMEOUT_MS = 5_000;
 
+  /** Exceeds the longest round trip under which commits are certain. */
+  public static final long MAX_ROUND_TRIP_MS = 2 * MAX_TIMEOUT_MS + 1_000;
+
   /**
    * After this many windows without a block, the next leader leads even if it is slow, and proposes
    * even without work, which shortens its successor's justification.

@@ -22,10 +22,6 @@ public final class ClockProbe {
   /** Leading about doubles the work of the replica thread. */
   private static final int MAX_BUSY_PERCENT = 40;
 
-  /** Exceeds the longest round trip under which commits are certain. */
-  private static final long MAX_ROUND_AGE_MS =
-      2 * Tuning.MAX_TIMEOUT_MS + Tuning.CLOCK_PROBE_ROUND_MS;
-
   private final ReplicaContext replica;
   private final ViewTimeout timeout;
   private final StepDelays delays;
@@ -126,7 +122,7 @@ public final class ClockProbe {
     lateRounds.removeIf(
         round ->
             round.epochNumber() != context.getEpochNumber()
-                || round.answers().getAgeMs() > MAX_ROUND_AGE_MS);
+                || round.answers().getAgeMs() > Tuning.MAX_ROUND_TRIP_MS);
     for (int index = 0; index < lateRounds.size(); index++) {
       PeerClocks answers = lateRounds.get(index).answers();
       if (answers.hasThirdAnswered()) {

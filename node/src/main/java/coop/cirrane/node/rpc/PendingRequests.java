@@ -1,5 +1,7 @@
 package coop.cirrane.node.rpc;
 
+import com.google.common.base.Stopwatch;
+import coop.cirrane.consensus.host.Tuning;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -10,7 +12,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
-/** Matches the responses of peers to requests. Thread-safe. */
+/**
+ * Matches the responses of peers to requests. A peer's timeout is extended by the time that its
+ * last response took, even a late one, so a slow link costs one request and a silent peer gains
+ * nothing. Thread-safe.
+ */
 public final class PendingRequests<R> implements AutoCloseable {
   private final Duration timeout;
 
@@ -19,6 +25,7 @@ public final class PendingRequests<R> implements AutoCloseable {
 
   private final Map<RequestKey, CompletableFuture<Optional<R>>> responses =
       new ConcurrentHashMap<>();
+  private final Map<String, Long> extensionsMsByPeer = new ConcurrentHashMap<>();
   private volatile boolean isClosed;
 
   private record RequestKey(String peerId, long requestId) {}
@@ -32,14 +39,33 @@ public final class PendingRequests<R> implements AutoCloseable {
     RequestKey key = new RequestKey(peerId, nextRequestId.getAndIncrement());
     CompletableFuture<Optional<R>> response = new CompletableFuture<>();
     responses.put(key, response);
+    long extensionMs = extensionsMsByPeer.getOrDefault(peerId, 0L);
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    CompletableFuture<Optional<R>> result =
+        response
+            .completeOnTimeout(
+                Optional.empty(),
+                timeout.toMillis() + Tuning.MAX_ROUND_TRIP_MS,
+                TimeUnit.MILLISECONDS)
+            .whenComplete(
+                (received, _) -> {
+                  responses.remove(key);
+                  if (received.isPresent()) {
+                    extensionsMsByPeer.put(
+                        peerId, Math.min(stopwatch.elapsed().toMillis(), Tuning.MAX_ROUND_TRIP_MS));
+                  } else {
+                    extensionsMsByPeer.remove(peerId, extensionMs);
+                  }
+                })
+            .copy()
+            .completeOnTimeout(
+                Optional.empty(), timeout.toMillis() + extensionMs, TimeUnit.MILLISECONDS);
     if (isClosed) {
       response.complete(Optional.empty());
     } else {
       send.accept(key.requestId());
     }
-    return response
-        .completeOnTimeout(Optional.empty(), timeout.toMillis(), TimeUnit.MILLISECONDS)
-        .whenComplete((_, _) -> responses.remove(key));
+    return result;
   }
 
   /** Ignores a response that no request to {@code peerId} awaits. */

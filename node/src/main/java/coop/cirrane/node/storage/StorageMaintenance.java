@@ -209,8 +209,8 @@ public final class StorageMaintenance implements AutoCloseable {
   }
 
   /**
-   * Fetches and verifies a receipt that this node does not hold. Blocks for up to 9 s. An empty
-   * result does not prove that the proposal is undecided.
+   * Fetches and verifies a receipt that this node does not hold. Blocks for up to three request
+   * timeouts. An empty result does not prove that the proposal is undecided.
    */
   public Optional<Receipt> fetchReceipt(Digest proposalId, Head head) {
     if (!fetchPermits.tryAcquire()) {
@@ -230,15 +230,12 @@ public final class StorageMaintenance implements AutoCloseable {
     for (List<String> round :
         Iterables.limit(Lists.partition(peerIds, RECEIPT_PEERS_PER_ROUND), RECEIPT_ROUND_COUNT)) {
       var responses =
-          round.stream()
-              .map(
-                  peerId ->
-                      peers.sendRequest(
-                          peerId, new ReceiptRequest(proposalId, head), ReceiptResponse.class))
-              .toList();
-      for (int index = 0; index < round.size(); index++) {
-        Optional<ReceiptBundle.Group> group =
-            responses.get(index).get().flatMap(ReceiptResponse::group);
+          peers
+              .sendRequests(round, new ReceiptRequest(proposalId, head), ReceiptResponse.class)
+              .iterator();
+      while (responses.hasNext()) {
+        var response = responses.next();
+        Optional<ReceiptBundle.Group> group = response.getValue().flatMap(ReceiptResponse::group);
         try {
           if (group.isPresent()) {
             VerifiedReceipt receipt =
@@ -254,7 +251,7 @@ public final class StorageMaintenance implements AutoCloseable {
         } catch (VerificationException e) {
           LOG.warn(
               "Peer {} served an invalid receipt for {}: {}",
-              round.get(index),
+              response.getKey(),
               proposalId,
               e.getMessage());
         }

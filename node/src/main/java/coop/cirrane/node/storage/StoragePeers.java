@@ -1,18 +1,24 @@
 package coop.cirrane.node.storage;
 
 import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.node.rpc.PendingRequests;
 import coop.cirrane.node.rpc.RequestQueue;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Sends storage requests to peers, matches their responses, and serves their requests. Thread-safe.
@@ -63,20 +69,40 @@ final class StoragePeers implements AutoCloseable {
    */
   <T extends StorageMessage.Body> Supplier<Optional<T>> sendRequest(
       String peerId, StorageMessage.Request request, Class<T> responseType) {
-    CompletableFuture<Optional<byte[]>> response =
-        pendingRequests.startRequest(
-            peerId, requestId -> send.accept(peerId, new StorageMessage(requestId, request)));
-    return () -> {
-      try {
-        return response
-            .join()
-            .map(payload -> ByteReader.decode(payload, StorageMessage::read).body())
-            .filter(responseType::isInstance)
-            .map(responseType::cast);
-      } catch (DecodingException _) {
-        return Optional.empty();
-      }
-    };
+    CompletableFuture<Optional<byte[]>> response = startRequest(peerId, request);
+    return () -> decodeResponse(response.join(), responseType);
+  }
+
+  /**
+   * Like {@link #sendRequest} for each peer. The stream waits for the results in the order of their
+   * arrival.
+   */
+  <T extends StorageMessage.Body> Stream<Map.Entry<String, Optional<T>>> sendRequests(
+      List<String> peerIds, StorageMessage.Request request, Class<T> responseType) {
+    BlockingQueue<Map.Entry<String, Optional<byte[]>>> results = new LinkedBlockingQueue<>();
+    for (String peerId : peerIds) {
+      startRequest(peerId, request).thenAccept(payload -> results.add(Map.entry(peerId, payload)));
+    }
+    return peerIds.stream()
+        .map(_ -> Uninterruptibles.takeUninterruptibly(results))
+        .map(result -> Map.entry(result.getKey(), decodeResponse(result.getValue(), responseType)));
+  }
+
+  private CompletableFuture<Optional<byte[]>> startRequest(
+      String peerId, StorageMessage.Request request) {
+    return pendingRequests.startRequest(
+        peerId, requestId -> send.accept(peerId, new StorageMessage(requestId, request)));
+  }
+
+  private static <T> Optional<T> decodeResponse(Optional<byte[]> response, Class<T> responseType) {
+    try {
+      return response
+          .map(payload -> ByteReader.decode(payload, StorageMessage::read).body())
+          .filter(responseType::isInstance)
+          .map(responseType::cast);
+    } catch (DecodingException _) {
+      return Optional.empty();
+    }
   }
 
   @Override

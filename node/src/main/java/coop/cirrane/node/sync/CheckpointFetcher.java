@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,12 +48,20 @@ record CheckpointFetcher(
 
   private record PeerOffer(String peerId, CheckpointOffer offer) {}
 
-  /** Returns whether it imported a checkpoint. If not, the node catches up block by block. */
-  boolean fetchIfBehind(Duration probeTimeout, Runnable beforeImport) {
+  /**
+   * Returns whether it imported a checkpoint. If not, the node catches up block by block. The wait
+   * for a first answer outlasts {@code probeTimeout} while {@code isAnswerExpected}.
+   */
+  boolean fetchIfBehind(
+      Duration probeTimeout, BooleanSupplier isAnswerExpected, Runnable beforeImport) {
     Set<String> failedPeerIds = new HashSet<>();
     for (int round = 0; round < MAX_ROUND_COUNT; round++) {
       Map<String, SyncMessage.Status> statuses =
-          requestStatuses(ledger.getFinalizedState().height(), probeTimeout, failedPeerIds);
+          requestStatuses(
+              ledger.getFinalizedState().height(),
+              probeTimeout,
+              round == 0 ? isAnswerExpected : () -> false,
+              failedPeerIds);
       boolean isHistoryPruned =
           statuses.values().stream().noneMatch(SyncMessage.Status::hasNextBlock);
       Set<String> peerIds = findPeersFarAhead(statuses, isHistoryPruned);
@@ -92,17 +101,21 @@ record CheckpointFetcher(
 
   /** Asks further peers until one answers, since connections are still being established. */
   private Map<String, SyncMessage.Status> requestStatuses(
-      long height, Duration timeout, Set<String> failedPeerIds) {
+      long height, Duration timeout, BooleanSupplier isAnswerExpected, Set<String> failedPeerIds) {
     Map<String, SyncMessage.Status> statuses = new ConcurrentHashMap<>();
     Set<String> askedPeerIds = new HashSet<>();
     long requestTimeNs = System.nanoTime();
     long deadlineNs = requestTimeNs + timeout.toNanos();
+    long nowNs;
     do {
-      long nowNs = System.nanoTime();
+      nowNs = System.nanoTime();
+      // The first peers to answer may be behind themselves.
+      Duration grace =
+          statuses.size() < SUFFICIENT_ANSWER_COUNT ? timeout.dividedBy(8) : ANSWER_GRACE;
+      if (statuses.isEmpty() && isAnswerExpected.getAsBoolean()) {
+        deadlineNs = nowNs + Math.max(deadlineNs - nowNs, grace.toNanos());
+      }
       if (!statuses.isEmpty()) {
-        // The first peers to answer may be behind themselves.
-        Duration grace =
-            statuses.size() < SUFFICIENT_ANSWER_COUNT ? timeout.dividedBy(8) : ANSWER_GRACE;
         deadlineNs = nowNs + Math.min(deadlineNs - nowNs, grace.toNanos());
       } else if (nowNs - requestTimeNs >= 0) {
         requestTimeNs = nowNs + STATUS_INTERVAL.toNanos();
@@ -114,7 +127,7 @@ record CheckpointFetcher(
         }
       }
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
-    } while (statuses.size() < askedPeerIds.size() && System.nanoTime() - deadlineNs < 0);
+    } while (statuses.size() < askedPeerIds.size() && nowNs - deadlineNs < 0);
     return Map.copyOf(statuses);
   }
 

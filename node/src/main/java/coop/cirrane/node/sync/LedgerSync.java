@@ -1,7 +1,9 @@
 package coop.cirrane.node.sync;
 
 import com.google.common.annotations.VisibleForTesting;
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
+import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,10 @@ public final class LedgerSync implements AutoCloseable {
 
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration JOINING_PROBE_TIMEOUT = Duration.ofSeconds(15);
+
+  /** TCP, TLS, the hellos, a late answer and a timely one take a round trip each. */
+  private static final Duration MAX_JOINING_PROBE_TIME =
+      Duration.ofMillis(5 * Tuning.MAX_ROUND_TRIP_MS);
 
   private final StateMachine ledger;
   private final Settings settings;
@@ -102,22 +109,32 @@ public final class LedgerSync implements AutoCloseable {
    *
    * @param isJoining whether the node is wiped or joins through a bootstrap peer, so that it is
    *     worth waiting longer for the first answer
+   * @param hasOpenSocket whether a peer may yet answer, which prolongs that wait
    * @param beforeImport runs before each round of imports, while the ledger has its old state
    */
-  public boolean fetchCheckpointAtStart(boolean isJoining, Runnable beforeImport) {
+  public boolean fetchCheckpointAtStart(
+      boolean isJoining, BooleanSupplier hasOpenSocket, Runnable beforeImport) {
+    Stopwatch stopwatch = Stopwatch.createStarted();
     long stateAgeMs = System.currentTimeMillis() - ledger.getFinalizedState().timestampMs();
     return stateAgeMs > RECENT_STATE_AGE.toMillis()
-        && fetchCheckpointIfBehind(isJoining ? JOINING_PROBE_TIMEOUT : PROBE_TIMEOUT, beforeImport);
+        && fetchCheckpointIfBehind(
+            isJoining ? JOINING_PROBE_TIMEOUT : PROBE_TIMEOUT,
+            () ->
+                isJoining
+                    && hasOpenSocket.getAsBoolean()
+                    && stopwatch.elapsed().compareTo(MAX_JOINING_PROBE_TIME) < 0,
+            beforeImport);
   }
 
   @VisibleForTesting
   boolean fetchCheckpointIfBehind(Duration probeTimeout) {
-    return fetchCheckpointIfBehind(probeTimeout, () -> {});
+    return fetchCheckpointIfBehind(probeTimeout, () -> false, () -> {});
   }
 
-  boolean fetchCheckpointIfBehind(Duration probeTimeout, Runnable beforeImport) {
+  boolean fetchCheckpointIfBehind(
+      Duration probeTimeout, BooleanSupplier isAnswerExpected, Runnable beforeImport) {
     return new CheckpointFetcher(ledger, client, peers, settings.maxReplayCost)
-        .fetchIfBehind(probeTimeout, beforeImport);
+        .fetchIfBehind(probeTimeout, isAnswerExpected, beforeImport);
   }
 
   /** Starts or resumes the backfill of the blocks that a checkpoint skipped, if there are any. */

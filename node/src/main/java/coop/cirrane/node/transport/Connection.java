@@ -121,6 +121,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
             .eventLoop()
             .schedule(closeIfUnauthenticated, timeout.toMillis(), TimeUnit.MILLISECONDS);
     channel.closeFuture().addListener(_ -> timer.cancel(false));
+    transport.openSocketCount.incrementAndGet();
+    channel.closeFuture().addListener(_ -> transport.openSocketCount.decrementAndGet());
   }
 
   @Override

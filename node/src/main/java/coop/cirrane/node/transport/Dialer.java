@@ -62,12 +62,21 @@ final class Dialer {
     scheduleDials(0);
   }
 
-  /** Plans the next dial after a failed dial or a lost connection. */
+  /** Plans the next dial after a lost connection. */
   void retry(Peer peer) {
+    retry(peer, System.nanoTime());
+  }
+
+  /** The backoff runs during the dial, so that the next one follows a timeout at once. */
+  void retryFailedDial(Peer peer) {
+    retry(peer, peer.dialStartTimeNs);
+  }
+
+  private void retry(Peer peer, long startTimeNs) {
     long backoffMs =
         Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS << Math.min(peer.failedDialCount++, 8));
     long delayMs = ThreadLocalRandom.current().nextLong(backoffMs / 2, backoffMs);
-    peer.nextDialTimeNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMs);
+    peer.nextDialTimeNs = startTimeNs + TimeUnit.MILLISECONDS.toNanos(delayMs);
     scheduleDials(INTERVAL_MS);
   }
 
@@ -105,6 +114,7 @@ final class Dialer {
     duePeers.add(Math.min(duePeers.size(), DIALS_PER_INTERVAL - 1), mostOverdue);
     for (Peer peer : Iterables.limit(duePeers, DIALS_PER_INTERVAL)) {
       peer.isDialing = true;
+      peer.dialStartTimeNs = nowNs;
       dial.accept(peer);
     }
   }

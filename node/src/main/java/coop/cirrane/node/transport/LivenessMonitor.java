@@ -1,6 +1,8 @@
 package coop.cirrane.node.transport;
 
+import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.node.runtime.ReplicaThread;
+import java.time.Duration;
 
 /**
  * Closes connections that deliver nothing, not even a pong. The kernel cannot detect those behind a
@@ -10,10 +12,13 @@ import coop.cirrane.node.runtime.ReplicaThread;
 final class LivenessMonitor {
   private static final long ROUND_INTERVAL_MS = 1_000;
 
-  /** Above the interval of health reports, so that a healthy cluster sends no pings. */
-  static final int PING_ROUND_COUNT = 25;
-
   static final int CLOSE_ROUND_COUNT = 30;
+
+  private static final int PING_ROUND_COUNT =
+      CLOSE_ROUND_COUNT - (int) (Tuning.MAX_ROUND_TRIP_MS / ROUND_INTERVAL_MS);
+
+  /** The rounds that {@link #requirePong} allows beyond a round trip. */
+  static final int MIN_PONG_ROUND_COUNT = 5;
 
   private final ReplicaThread thread;
   private final PeerTable peers;
@@ -30,6 +35,15 @@ final class LivenessMonitor {
           runRound();
           scheduleRounds();
         });
+  }
+
+  /** Shortens the silence after which {@code connection} closes to the time that a pong needs. */
+  static void requirePong(Connection connection, Duration maxRoundTrip) {
+    long roundCount = MIN_PONG_ROUND_COUNT + maxRoundTrip.toMillis() / ROUND_INTERVAL_MS;
+    connection.silentRoundCount =
+        Math.max(
+            connection.silentRoundCount,
+            (int) Math.max(PING_ROUND_COUNT, CLOSE_ROUND_COUNT - roundCount));
   }
 
   void runRound() {

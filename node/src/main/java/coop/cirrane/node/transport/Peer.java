@@ -39,6 +39,7 @@ final class Peer {
   boolean isFlushPending;
   boolean isDialing;
   int failedDialCount;
+  long dialStartTimeNs;
   long nextDialTimeNs = System.nanoTime();
 
   Peer(String id, @Nullable Digest keyHash, OutboundQueue.Totals totals) {
@@ -60,8 +61,8 @@ final class Peer {
     if (current != null && current.outranks(candidate)) {
       drain(candidate);
       // The peer may have dialed because it had lost the current connection, which must now answer.
-      current.silentRoundCount =
-          Math.max(current.silentRoundCount, LivenessMonitor.PING_ROUND_COUNT);
+      // The candidate's handshake took at least one round trip.
+      LivenessMonitor.requirePong(current, candidate.getAge());
       sendMessage(ControlMessage.Kind.PING, current.getRemoteIncarnation());
     } else {
       connection = candidate;

@@ -3,6 +3,7 @@ package coop.cirrane.node.transport;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
+import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.core.Limits;
 import coop.cirrane.node.config.Addresses;
 import io.netty.bootstrap.Bootstrap;
@@ -56,11 +57,11 @@ final class PeerSockets implements AutoCloseable {
           // The default window is 64 KB until it has been used, which delays the first block on
           // each connection by two round trips. See journal/peer-transport.md.
           .put(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
-          .put(ChannelOption.CONNECT_TIMEOUT_MILLIS, 2_500)
+          .put(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) Tuning.MAX_ROUND_TRIP_MS)
           // A backlog stays in the outbound queue, where it can expire, instead of in the kernel.
           .put(EpollChannelOption.TCP_NOTSENT_LOWAT, 256L << 10)
           // The kernel closes a connection whose data or keepalive probes stay unacknowledged.
-          .put(EpollChannelOption.TCP_USER_TIMEOUT, 6_000)
+          .put(EpollChannelOption.TCP_USER_TIMEOUT, (int) Tuning.MAX_ROUND_TRIP_MS)
           .put(ChannelOption.SO_KEEPALIVE, true)
           .put(EpollChannelOption.TCP_KEEPIDLE, 30)
           .put(EpollChannelOption.TCP_KEEPINTVL, 5)

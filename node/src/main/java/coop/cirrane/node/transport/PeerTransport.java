@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -111,6 +112,7 @@ public final class PeerTransport implements AutoCloseable {
   /** Accepted connections without a hello, oldest first. */
   private final Set<Connection> unauthenticatedConnections = new LinkedHashSet<>();
 
+  final AtomicInteger openSocketCount = new AtomicInteger();
   final LivenessMonitor livenessMonitor;
   final TransportMetrics metrics = new TransportMetrics();
   final IncompleteFrames incompleteFrames = new IncompleteFrames();
@@ -266,7 +268,7 @@ public final class PeerTransport implements AutoCloseable {
 
   private void onDialFailed(Peer peer) {
     peer.isDialing = false;
-    dialer.retry(peer);
+    dialer.retryFailedDial(peer);
   }
 
   private void initializeChannel(Channel channel, @Nullable Peer dialedPeer) {
@@ -453,6 +455,11 @@ public final class PeerTransport implements AutoCloseable {
   /** Returns the number of snapshot nodes with an established connection. Thread-safe. */
   public int getConnectedPeerCount() {
     return peers.connectedCount.get();
+  }
+
+  /** Returns whether a TCP connection is open, even if its handshake is unfinished. Thread-safe. */
+  public boolean hasOpenSocket() {
+    return openSocketCount.get() > 0;
   }
 
   public void registerMetrics(MeterRegistry registry) {

@@ -47,6 +47,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -233,7 +234,9 @@ class LedgerSyncTest {
     List<Long> heights = new ArrayList<>();
     assertTrue(
         sync.fetchCheckpointIfBehind(
-            PROBE_TIMEOUT, () -> heights.add(storage.getLedger().getFinalizedState().height())));
+            PROBE_TIMEOUT,
+            () -> false,
+            () -> heights.add(storage.getLedger().getFinalizedState().height())));
     assertEquals(0, heights.getLast());
   }
 
@@ -446,6 +449,23 @@ class LedgerSyncTest {
       TestSupport.waitUntil(
           "the next segment", () -> storage.getStore().getContiguousHeight() > previousHeight);
     }
+  }
+
+  @Test
+  void waitsBeyondTheProbeTimeoutForAPeerWhoseHandshakeIsUnfinished() throws Exception {
+    extendChain(100);
+    restartNode();
+    AtomicInteger pollCount = new AtomicInteger();
+    assertTrue(
+        sync.fetchCheckpointIfBehind(
+            Duration.ofMillis(1),
+            () -> {
+              if (pollCount.incrementAndGet() == 10) {
+                startHonestPeers();
+              }
+              return true;
+            },
+            () -> {}));
   }
 
   @Test

@@ -2,7 +2,9 @@ package coop.cirrane.node.transport;
 
 import static coop.cirrane.node.TestSupport.waitUntil;
 import static coop.cirrane.node.transport.TransportFixture.LEDGER_ID;
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.node.TestSupport;
@@ -14,6 +16,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -96,7 +99,7 @@ class ReconnectionTest {
     runRounds(acceptorIndex, LivenessMonitor.CLOSE_ROUND_COUNT);
     waitUntil("the redial arrives", () -> endpoints.get(dialerIndex).getMetric("handshakes") > 1);
 
-    runRounds(dialerIndex, LivenessMonitor.CLOSE_ROUND_COUNT - LivenessMonitor.PING_ROUND_COUNT);
+    runRounds(dialerIndex, LivenessMonitor.MIN_PONG_ROUND_COUNT);
     exchangeFrames();
   }
 
@@ -116,29 +119,48 @@ class ReconnectionTest {
     Endpoint dialer = endpoints.get(dialerIndex);
     for (int repetition = 0; repetition < 3; repetition++) {
       long receivedByteCount = dialer.getMetric("received.bytes");
-      dialer.run(
-          () -> {
-            long sentByteCount = dialer.transport.getSentByteCount();
-            while (dialer.transport.getSentByteCount() == sentByteCount) {
-              dialer.transport.livenessMonitor.runRound();
-            }
-          });
+      dialer.run(() -> runRoundsUntilPing(dialer));
       waitUntil("the pong arrives", () -> dialer.getMetric("received.bytes") > receivedByteCount);
     }
     exchangeFrames();
     assertEquals(1, dialer.getMetric("handshakes"));
   }
 
-  /**
-   * The rounds run in one task, so the pong arrives 9 rounds after the first ping at the earliest.
-   */
+  /** The rounds run in one task, so no pong arrives meanwhile. */
   @Test
-  void knownIssueARoundTripOfNineSecondsClosesAnIdleConnection() throws IOException {
+  void keepsAnIdleConnectionOverARoundTripOfTenSeconds() throws IOException {
     connectThroughProxy();
+    Endpoint dialer = endpoints.get(dialerIndex);
+    dialer.run(
+        () -> {
+          runRoundsUntilPing(dialer);
+          IntStream.range(0, 10).forEach(_ -> dialer.transport.livenessMonitor.runRound());
+          assertTrue(dialer.transport.hasOpenSocket());
+        });
+  }
 
-    runRounds(dialerIndex, LivenessMonitor.PING_ROUND_COUNT + 9);
+  private static void runRoundsUntilPing(Endpoint endpoint) {
+    long sentByteCount = endpoint.transport.getSentByteCount();
+    while (endpoint.transport.getSentByteCount() == sentByteCount) {
+      endpoint.transport.livenessMonitor.runRound();
+    }
+  }
 
-    waitUntil("the redial", () -> endpoints.get(dialerIndex).getMetric("handshakes") > 1);
+  @Test
+  void socketTimeoutsExceedARoundTripOfTenSeconds() throws IOException {
+    List<EpollSocketChannel> channels = new CopyOnWriteArrayList<>();
+    fixture.channelFactory =
+        () -> {
+          EpollSocketChannel channel = new EpollSocketChannel();
+          channels.add(channel);
+          return channel;
+        };
+    connectThroughProxy();
+    var config =
+        channels.stream().filter(EpollSocketChannel::isActive).findFirst().orElseThrow().config();
+    assertAll(
+        () -> assertTrue(config.getConnectTimeoutMillis() > 10_000),
+        () -> assertTrue(config.getTcpUserTimeout() > 10_000));
   }
 
   @Test
