@@ -73,7 +73,15 @@ public final class Replica {
    * empty result means received, not committed. Submitting it again changes nothing.
    */
   public Optional<Rejection> submitProposal(SignedProposal proposal) {
-    return submitToOutbox(outbox -> outbox.addProposal(proposal));
+    return submitProposal(proposal, false);
+  }
+
+  /**
+   * With {@code isLowRate}, the proposal uses its member's separate queue for clients with a low
+   * rate.
+   */
+  public Optional<Rejection> submitProposal(SignedProposal proposal, boolean isLowRate) {
+    return submitToOutbox(outbox -> outbox.addProposal(proposal, isLowRate));
   }
 
   /** Like {@link #submitProposal}. */

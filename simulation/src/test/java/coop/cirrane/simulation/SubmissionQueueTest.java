@@ -268,6 +268,18 @@ class SubmissionQueueTest extends ClusterTest {
     assertEquals(100, countAccepted(1, 100, "1"));
   }
 
+  @Test
+  void aClientWithALowRateIsNotRefusedForItsMembersBacklog() {
+    start(createOptions(1, 4));
+    assertEquals(12_000, countAccepted(0, 12_000, "1"));
+    cluster.advanceTime(Duration.ofMillis(1_100));
+    assertEquals(0, countAccepted(0, 1, "1"));
+    SignedProposal other = createProposals(0, 1, "2").getFirst();
+    SimulatedNode node = cluster.getNode(0);
+    node.execute(replica -> assertEquals(Optional.empty(), replica.submitProposal(other, true)));
+    assertEquals(Outcome.PASSED, client.waitForOutcome(other, Duration.ofSeconds(2)));
+  }
+
   /** Blocks count by their bytes too, so large ones leave little beyond the reserve of 256. */
   @ParameterizedTest
   @CsvSource({"1, 1000, 1280, 1280", "4000, 300, 256, 400"})

@@ -63,8 +63,8 @@ public final class Outbox {
     return proposals.size();
   }
 
-  public Optional<Rejection> addProposal(SignedProposal signed) {
-    return proposals.add(signed);
+  public Optional<Rejection> addProposal(SignedProposal signed, boolean isLowRate) {
+    return proposals.add(signed, isLowRate);
   }
 
   /**

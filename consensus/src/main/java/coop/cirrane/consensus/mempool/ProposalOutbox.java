@@ -30,11 +30,13 @@ final class ProposalOutbox {
   private static final int MAX_PROPOSALS_PER_MESSAGE = 256;
   private static final int MAX_PROPOSAL_BYTES_PER_MESSAGE = 256 << 10;
 
+  private record QueueKey(String memberId, boolean isLowRate) {}
+
   private final ReplicaContext replica;
   private final Supplier<SubmissionRouter> router;
   private final BiConsumer<Digest, Rejection> onDropped;
   private final Map<Digest, Pending> byId = new HashMap<>();
-  private final Map<String, MemberQueue> queuesByMember = new LinkedHashMap<>();
+  private final Map<QueueKey, MemberQueue> queuesByMember = new LinkedHashMap<>();
   private long byteCount;
   private boolean isSendScheduled;
   private long lastSendMs = ReplicaContext.NEVER_MS;
@@ -56,22 +58,24 @@ final class ProposalOutbox {
     return Optional.ofNullable(byId.get(proposalId)).map(pending -> pending.proposal);
   }
 
-  Optional<Rejection> add(SignedProposal signed) {
+  Optional<Rejection> add(SignedProposal signed, boolean isLowRate) {
     Optional<Rejection> rejection = checkProposal(signed);
     Pending known = byId.get(signed.id());
     if (known != null) {
       rejection.ifPresent(found -> drop(known, found));
     } else if (rejection.isEmpty()) {
-      rejection = enqueue(signed);
+      rejection = enqueue(signed, isLowRate);
     }
     return rejection.filter(found -> found.code() != Rejection.Code.DUPLICATE);
   }
 
-  /** A member may take half of the free space. */
-  private Optional<Rejection> enqueue(SignedProposal signed) {
+  /** A queue may take half of the free space. */
+  private Optional<Rejection> enqueue(SignedProposal signed, boolean isLowRate) {
     long nowMs = replica.getNowMs();
     String memberId = signed.proposal().memberId();
-    MemberQueue queue = queuesByMember.computeIfAbsent(memberId, _ -> new MemberQueue(nowMs));
+    MemberQueue queue =
+        queuesByMember.computeIfAbsent(
+            new QueueKey(memberId, isLowRate), _ -> new MemberQueue(nowMs));
     if (queue.getByteCount() >= ProposalPool.MAX_QUEUED_BYTES - byteCount) {
       return refuse(
           "this node's queue holds "

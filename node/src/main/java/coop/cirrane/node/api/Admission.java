@@ -26,9 +26,10 @@ record Admission(
     boolean awaitsBlock,
     long ledgerSize) {
   /** Runs on the replica thread, with its finalized {@code state}. */
-  static Admission submitProposal(Replica replica, LedgerState state, SignedProposal signed) {
+  static Admission submitProposal(
+      Replica replica, LedgerState state, SignedProposal signed, boolean isLowRate) {
     long deadlineMs = signed.proposal().deadlineMs();
-    Optional<Rejection> rejection = replica.submitProposal(signed);
+    Optional<Rejection> rejection = replica.submitProposal(signed, isLowRate);
     Optional<ApiError> error = rejection.map(ApiErrors::fromRejection);
     boolean isOpened = state.containsProposal(signed);
     return new Admission(

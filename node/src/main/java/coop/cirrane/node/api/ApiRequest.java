@@ -25,6 +25,11 @@ public record ApiRequest(
     byte[] body,
     Cancellation cancellation) {
 
+  /** Returns an object that only the requests of this connection share. */
+  Object getConnectionKey() {
+    return cancellation;
+  }
+
   /** Returns a path parameter or a query parameter. */
   public Optional<String> findText(String name) {
     if (pathParameters.containsKey(name)) {

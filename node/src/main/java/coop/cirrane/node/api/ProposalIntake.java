@@ -24,7 +24,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Admits proposals, checks their signatures on its own thread and hands them to the replica. The
  * proposals of one member from one address form a flow with a fair share of the queue and of the
- * thread. Thread-safe.
+ * thread. A member's connections with a low rate form separate flows, so that the backlog of
+ * another client does not get them refused. Thread-safe.
  */
 final class ProposalIntake implements AutoCloseable {
   private static final long MAX_QUEUED_BYTES = 16 << 20;
@@ -52,7 +53,9 @@ final class ProposalIntake implements AutoCloseable {
   }
 
   /** Before the signature check a member ID is only a claim, so the address is part of the key. */
-  private record Flow(InetAddress clientAddress, String memberId) {}
+  private record Flow(InetAddress clientAddress, QueueKey queueKey) {}
+
+  private record QueueKey(String memberId, boolean isLowRate) {}
 
   private record Submission(
       Flow flow,
@@ -86,7 +89,8 @@ final class ProposalIntake implements AutoCloseable {
   private final ApiMetrics metrics;
   private final FairLimiter<Flow> queuedBytes = new FairLimiter<>(MAX_QUEUED_BYTES);
   private final BlockingFairQueue<Flow, Submission> queue = new BlockingFairQueue<>(TURN_SIZE);
-  private final Map<String, Overload> overloadsByMember = new ConcurrentHashMap<>();
+  private final Map<QueueKey, Overload> overloadsByQueue = new ConcurrentHashMap<>();
+  private final SubmissionRates rates = new SubmissionRates(System.nanoTime());
   private final Thread thread =
       Thread.ofPlatform().name("api-intake").daemon().unstarted(this::processQueue);
 
@@ -116,7 +120,11 @@ final class ProposalIntake implements AutoCloseable {
   }
 
   /** Never blocks. An overload is reported before it returns. */
-  void submit(InetAddress clientAddress, SignedProposal signed, ResultListener listener) {
+  void submit(
+      InetAddress clientAddress,
+      Object connectionKey,
+      SignedProposal signed,
+      ResultListener listener) {
     Proposal proposal = signed.proposal();
     boolean isMember =
         monitor
@@ -125,9 +133,11 @@ final class ProposalIntake implements AutoCloseable {
             .findMember(proposal.memberId())
             .filter(member -> member.key().equals(proposal.memberKey()))
             .isPresent();
+    String memberId = isMember ? proposal.memberId() : "";
+    boolean isLowRate = rates.recordSubmission(memberId, connectionKey, System.nanoTime());
     Submission submission =
         new Submission(
-            new Flow(clientAddress, isMember ? proposal.memberId() : ""),
+            new Flow(clientAddress, new QueueKey(memberId, isLowRate)),
             signed,
             listener,
             System.nanoTime(),
@@ -152,7 +162,7 @@ final class ProposalIntake implements AutoCloseable {
   }
 
   private Optional<ApiError> findOverload(Flow flow) {
-    return Optional.ofNullable(overloadsByMember.get(flow.memberId()))
+    return Optional.ofNullable(overloadsByQueue.get(flow.queueKey()))
         .filter(overload -> System.nanoTime() - overload.endTimeNs() < 0)
         .map(Overload::error);
   }
@@ -236,7 +246,8 @@ final class ProposalIntake implements AutoCloseable {
                                   Admission.submitProposal(
                                       replica,
                                       node.ledger().getFinalizedState(),
-                                      submission.proposal()))
+                                      submission.proposal(),
+                                      submission.flow().queueKey().isLowRate()))
                           .toList())
               .get());
     } catch (ExecutionException | RejectedExecutionException e) {
@@ -327,8 +338,8 @@ final class ProposalIntake implements AutoCloseable {
 
   private void recordOverload(Flow flow, Admission admission) {
     if (admission.isQueueFull()) {
-      overloadsByMember.put(
-          flow.memberId(),
+      overloadsByQueue.put(
+          flow.queueKey(),
           new Overload(admission.error().orElseThrow(), System.nanoTime() + OVERLOAD_INTERVAL_NS));
     }
   }

@@ -137,6 +137,7 @@ final class ProposalRoutes {
     CompletableFuture<SubmissionResult> result = new CompletableFuture<>();
     intake.submit(
         request.clientAddress(),
+        request.getConnectionKey(),
         proposal,
         (id, error) -> result.complete(SubmissionResult.create(id, error)));
     return result.orTimeout(30, TimeUnit.SECONDS);

@@ -36,6 +36,7 @@ final class StreamSession implements Subscriptions.Subscriber {
 
   private final Services services;
   private final InetAddress clientAddress;
+  private final Object connectionKey = new Object();
   private final Channel channel;
   private final Map<Digest, Long> subscriptionTimesNs = new HashMap<>();
   private final ReceiptSender receipts;
@@ -83,7 +84,7 @@ final class StreamSession implements Subscriptions.Subscriber {
         receipts.setKnownEpoch(submit.knownEpoch());
         for (SignedProposal proposal : submit.proposals()) {
           if (subscribe(proposal.id())) {
-            services.intake().submit(clientAddress, proposal, resultListener);
+            services.intake().submit(clientAddress, connectionKey, proposal, resultListener);
           }
         }
       }

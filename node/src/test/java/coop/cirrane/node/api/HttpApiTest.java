@@ -326,6 +326,15 @@ class HttpApiTest {
 
   @Test
   void refusesAFloodBeforeItsSignaturesAndAdmitsAnotherMember() {
+    assertAdmittedBesideFlood(1, "flood");
+  }
+
+  @Test
+  void admitsAnotherConnectionOfAMemberThatFloods() {
+    assertAdmittedBesideFlood(0, "other");
+  }
+
+  private void assertAdmittedBesideFlood(int memberIndex, String connectionKey) {
     NodeAccess node = cluster.getNode(4).createNodeAccess();
     ReplicaGateway gateway = new ReplicaGateway(node);
     MemberSignature otherSignature = cluster.createProposal("other", "1").signature();
@@ -333,7 +342,7 @@ class HttpApiTest {
         new SignedProposal(cluster.createProposal("flood", "1").proposal(), otherSignature);
     SignedProposal honest =
         cluster.createProposal(
-            cluster.getMemberKey(1), ProposalType.DISPATCH_RULE, "honest", "1", 600_000);
+            cluster.getMemberKey(memberIndex), ProposalType.DISPATCH_RULE, "honest", "1", 600_000);
     List<Optional<ErrorCode>> results = Collections.synchronizedList(new ArrayList<>());
     ProposalIntake.ResultListener listener = (_, error) -> results.add(error.map(ApiError::code));
     try (ProposalIntake intake =
@@ -344,9 +353,9 @@ class HttpApiTest {
             new Subscriptions(node.archive(), Runnable::run),
             new ApiMetrics(node.meterRegistry()))) {
       while (results.isEmpty()) {
-        intake.submit(InetAddress.getLoopbackAddress(), forged, listener);
+        intake.submit(InetAddress.getLoopbackAddress(), "flood", forged, listener);
       }
-      intake.submit(InetAddress.getLoopbackAddress(), honest, listener);
+      intake.submit(InetAddress.getLoopbackAddress(), connectionKey, honest, listener);
       assertEquals(List.of(Optional.of(ErrorCode.OVERLOADED)), results);
       intake.start();
       TestSupport.waitUntil(

@@ -91,7 +91,10 @@ class RefusalTest {
       CompletableFuture<Optional<ApiError>> result = new CompletableFuture<>();
       intake.start();
       intake.submit(
-          InetAddress.getLoopbackAddress(), proposal, (_, error) -> result.complete(error));
+          InetAddress.getLoopbackAddress(),
+          "connection",
+          proposal,
+          (_, error) -> result.complete(error));
       return result.join().map(ApiError::code);
     }
   }
