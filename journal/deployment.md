@@ -36,5 +36,5 @@ discarded a complete cache. All three are fixed, but the launcher's changes were
 
 The node's JVM crashed in five of eight starts, each time in another C1-compiled JDK method, and systemd
 restarted it. The guess is that the emulator mishandles code that another
-thread patches: twelve starts on the real machine, likewise with a signer and without a cache, had no crash. This was
-not confirmed.
+thread patches: twelve starts on the real machine, likewise with a signer and without a cache, had no crash. A [later run](emulator-jvm-crashes.md)
+traced it to the emulator.
