@@ -5,13 +5,11 @@ import static coop.cirrane.node.policy.rules.PolicyJson.checkFields;
 import static coop.cirrane.node.policy.rules.PolicyJson.getText;
 
 import com.fasterxml.jackson.core.JsonLocation;
-import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
 import com.google.common.base.Splitter;
@@ -30,7 +28,7 @@ public final class PolicyFile {
   static final int VERSION = 2;
   private static final int MAX_BYTE_COUNT = 1 << 20;
   private static final int MAX_RULE_COUNT = 256;
-  private static final ObjectMapper YAML =
+  private static final YAMLMapper YAML =
       YAMLMapper.builder()
           .enable(YAMLParser.Feature.PARSE_BOOLEAN_LIKE_WORDS_AS_STRINGS)
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -67,21 +65,26 @@ public final class PolicyFile {
   }
 
   /**
-   * Refuses the YAML that would silently change a condition: a leading "!", which is a tag, and
-   * {@link FoldedComments}.
+   * Refuses the YAML that would silently change a value: a leading "!", which is a tag, an alias,
+   * for which the parser gives its name, and {@link FoldedComments}.
    */
   private static void checkScalars(byte[] bytes) throws IOException {
     // These are the line breaks that the YAML parser counts.
     List<String> lines =
         Splitter.onPattern("\r\n|[\n\r\u0085\u2028\u2029]")
             .splitToList(new String(bytes, StandardCharsets.UTF_8));
-    try (JsonParser parser = YAML.createParser(bytes)) {
+    try (YAMLParser parser = YAML.getFactory().createParser(bytes)) {
       while (parser.nextToken() != null) {
         int lineNumber = parser.currentTokenLocation().getLineNr();
         checkArgument(
             parser.getTypeId() == null,
             "line %s: a value that starts with \"!\" must be quoted",
             lineNumber);
+        checkArgument(
+            !parser.isCurrentAlias(),
+            "line %s: the alias *%s is not supported; repeat the value of its anchor",
+            lineNumber,
+            parser.getText());
         if (parser.hasToken(JsonToken.VALUE_STRING) && "when".equals(parser.currentName())) {
           int endIndex = Math.min(lines.size(), parser.currentLocation().getLineNr());
           FoldedComments.checkCondition(

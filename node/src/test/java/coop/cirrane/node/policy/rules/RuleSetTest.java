@@ -232,6 +232,11 @@ class RuleSetTest {
       version: 1|rules:|- {when: key, vote: no}; expected type 'bool'
       version: 1|rules:|- vote: yes|  when: ! (key in offenders); line 4: a value that starts with "!"
       version: 1|rules:|- vote: yes|  when: !has(value.a) true; line 4: a value that starts with "!"
+      version: 1|rules:|- {when: 'false', vote: &yes no}|default: *yes; line 4: the alias *yes
+      version: 1|rules:|- {when: &true 'false', vote: no}|- {when: *true, vote: yes}; line 4: the alias *true
+      version: 1|rules:|- &cap {when: 'false', vote: no}|- <<: *cap; line 4: the alias *cap
+      version: 1|<<: {default: yes}; unknown field "<<"
+      version: 1|default: !!str yes; line 2: a value that starts with "!"
       version: 1|webhook: {url: "http://policy.example"}; must use https
       version: 1|webhook: {url: "https://policy.example", timeout_ms: 0}; timeout_ms must be in
       """)
