@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** Reads and describes the scheduled values of keys. */
 final class Schedules {
@@ -26,19 +27,30 @@ final class Schedules {
   static Map<KeySchedule.Key, KeySchedule> fetchSchedules(
       ClientSession session, List<KeySchedule.Key> keys, Duration timeout, Output output) {
     Map<KeySchedule.Key, KeySchedule> schedules = new HashMap<>();
+    fetchSchedulesInto(schedules, session, keys, () -> timeout, output);
+    return schedules;
+  }
+
+  /** After a failure, {@code schedules} keeps the pages before it. */
+  static void fetchSchedulesInto(
+      Map<KeySchedule.Key, KeySchedule> schedules,
+      ClientSession session,
+      List<KeySchedule.Key> keys,
+      Supplier<Duration> getTimeout,
+      Output output) {
     try {
       for (int index = 0; index < keys.size(); ) {
         List<KeySchedule.Key> part =
             keys.subList(index, Math.min(keys.size(), index + ApiLimits.MAX_ITEMS_PER_REQUEST / 2));
         for (KeySchedule schedule :
-            ClientSession.await(session.getClient().getSchedules(part, timeout)).schedules()) {
+            ClientSession.await(session.getClient().getSchedules(part, getTimeout.get()))
+                .schedules()) {
           schedules.put(keys.get(index++), schedule);
         }
       }
     } catch (ApiException e) {
       reportMissingRoute(e, output);
     }
-    return schedules;
   }
 
   /** Throws {@code failure} unless it says that the node lacks the route. */

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.cli.CommandResult;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.node.TestSupport;
@@ -12,9 +13,11 @@ import coop.cirrane.node.api.ApiCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -112,6 +115,36 @@ class ScheduleCommandsTest {
         result.stderr().contains("cancels the scheduled 0.24 from " + JULY), result.stderr());
     assertEquals(List.of("cancelled", "scheduled"), listColumn(readHistory("cancel"), "status"));
     assertEquals(List.of("cancelled"), listColumn(readHistory("cancel", "--limit", 1), "status"));
+  }
+
+  @Test
+  void submitsAndWarnsIfTheSchedulesTakeLongerThanTheTimeout() throws IOException {
+    proposeRows(List.of("paged0,0.24," + JULY + ",")).assertExitCode(0);
+    Path file =
+        Files.writeString(
+            directory.resolve("paged.csv"),
+            IntStream.range(0, 50)
+                .mapToObj(index -> "tariff_parameter,paged" + index + ",1")
+                .collect(Collectors.joining("\n", "type,key,value\n", "\n")));
+    try (FaultyNode proxy = new FaultyNode(cluster)) {
+      proxy.editAnswers(
+          "/v1/schedules",
+          page -> {
+            JsonNode first = page.at("/schedules/0");
+            page.putArray("schedules").add(first);
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500));
+          });
+      CommandResult result =
+          CommandResult.runCommand(
+              List.of("propose", "--atomic", "--no-wait", "--timeout=20s"),
+              "--file=" + file,
+              "--member-key=" + cluster.getMemberKeyFile(0),
+              "--genesis=" + cluster.getGenesisFile(),
+              "--node=" + proxy.getUrl());
+      result.assertExitCode(0);
+      assertTrue(result.stderr().contains("paged0 cancels the scheduled 0.24"), result.stderr());
+      assertTrue(result.stderr().contains(" of 50 keys"), result.stderr());
+    }
   }
 
   @Test

@@ -229,14 +229,49 @@ public final class Proposal implements Encodable {
   }
 
   public Optional<KeyChange> findChange(String type, String key) {
-    return changes().stream().filter(change -> change.matches(type, key)).findFirst();
+    return findIndexedChange(type, key).map(IndexedChange::change);
+  }
+
+  /** A change and its index in {@link #changes}. */
+  public record IndexedChange(int index, KeyChange change) {}
+
+  /** Returns the first match, without decoding further changes; null matches everything. */
+  public Optional<IndexedChange> findIndexedChange(@Nullable String type, @Nullable String key) {
+    KeyChange first = decodeFirstChange();
+    if (first.matches(type, key)) {
+      return Optional.of(new IndexedChange(0, first));
+    }
+    byte[] typeBytes = type == null ? null : type.getBytes(StandardCharsets.UTF_8);
+    byte[] keyBytes = key == null ? null : key.getBytes(StandardCharsets.UTF_8);
+    ByteReader reader = createReader(getExtensionOffset());
+    reader.skipFixed(isExtended() ? ByteWriter.getCountLength(changeCount - 1) : 0);
+    for (int index = 1; index < changeCount; index++) {
+      int offset = reader.getOffset();
+      boolean hasType = matchNextString(reader, typeBytes);
+      if (matchNextString(reader, keyBytes) && hasType) {
+        // getBytes replaces an unpaired surrogate, so equal bytes do not prove equal text.
+        return Optional.of(new IndexedChange(index, Extension.readChange(createReader(offset))))
+            .filter(found -> found.change.matches(type, key));
+      }
+      reader.skipFixed(reader.readCount(Limits.MAX_VALUE_BYTES) + Long.BYTES);
+    }
+    return Optional.empty();
+  }
+
+  /** Consumes a string, and returns whether it equals {@code expected}, or that is null. */
+  private boolean matchNextString(ByteReader reader, byte @Nullable [] expected) {
+    int length = reader.readCount(encoding.length);
+    int offset = reader.getOffset();
+    reader.skipFixed(length);
+    return expected == null
+        || Arrays.equals(encoding, offset, offset + length, expected, 0, expected.length);
   }
 
   /** Returns whether one change has both {@code type} and {@code key}; null matches everything. */
   public boolean hasChange(@Nullable String type, @Nullable String key) {
     return changeCount == 1
         ? (type == null || type.equals(type())) && (key == null || key.equals(key()))
-        : changes().stream().anyMatch(change -> change.matches(type, key));
+        : findIndexedChange(type, key).isPresent();
   }
 
   /** Returns the distinct types of the changes, in the order of their first use. */
@@ -292,7 +327,8 @@ public final class Proposal implements Encodable {
 
   /** Returns the time from which the values are in force, if it is not the time of passing. */
   public OptionalLong effectiveMs() {
-    long timeMs = decodeExtension().effectiveMs;
+    long timeMs =
+        isExtended() ? createReader(encoding.length - Long.BYTES).readLong() : NO_EFFECTIVE_TIME;
     return timeMs == NO_EFFECTIVE_TIME ? OptionalLong.empty() : OptionalLong.of(timeMs);
   }
 
@@ -340,12 +376,13 @@ public final class Proposal implements Encodable {
   }
 
   private Extension decodeExtension() {
-    if (!isExtended()) {
-      return Extension.EMPTY;
-    }
+    return isExtended() ? Extension.read(createReader(getExtensionOffset())) : Extension.EMPTY;
+  }
+
+  private ByteReader createReader(int offset) {
     ByteReader reader = new ByteReader(encoding);
-    reader.skipFixed(getExtensionOffset());
-    return Extension.read(reader);
+    reader.skipFixed(offset);
+    return reader;
   }
 
   @Override

@@ -2,7 +2,6 @@ package coop.cirrane.ledger.archive;
 
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.evidence.Evidence;
-import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.table.KeyValue;
@@ -14,10 +13,10 @@ public record EntryDetails(
   /** Requires a passed proposal that changes the key. */
   public KeyValue toKeyValue(String type, String key) {
     Proposal passed = proposal.orElseThrow().proposal();
-    KeyChange change = passed.findChange(type, key).orElseThrow();
+    Proposal.IndexedChange found = passed.findIndexedChange(type, key).orElseThrow();
     return new KeyValue(
-        change.value(),
-        ((Entry.Decision) entry.content()).getKeyVersion(passed.changes().indexOf(change)),
+        found.change().value(),
+        ((Entry.Decision) entry.content()).getKeyVersion(found.index()),
         entry.index(),
         entry.timestampMs(),
         passed.effectiveMs());

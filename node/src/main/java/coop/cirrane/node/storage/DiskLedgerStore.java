@@ -49,6 +49,7 @@ public final class DiskLedgerStore implements LedgerStore {
   private final StateReader state;
   private final StateReader index;
   private final BlockCache blocks;
+  private final DecisionCache decisions = new DecisionCache();
   private final RecentBatchIndex recentBatches = new RecentBatchIndex();
   private final MerkleNodeCache merkleNodes = new MerkleNodeCache();
   private final BlockIndexer tipIndexer = new BlockIndexer();
@@ -436,6 +437,10 @@ public final class DiskLedgerStore implements LedgerStore {
 
   StateReader getIndex() {
     return index;
+  }
+
+  DecisionCache getDecisions() {
+    return decisions;
   }
 
   BlockCache getBlocks() {

@@ -107,8 +107,23 @@ final class EntryReader implements MerkleNodeSource {
     return getBlockOfEntry(ledgerIndex).getEntry(ledgerIndex);
   }
 
+  long getHeightOfEntry(long ledgerIndex) {
+    DecisionCache.Item cached = store.getDecisions().findItem(ledgerIndex);
+    return cached != null ? cached.height() : getBlockOfEntry(ledgerIndex).height();
+  }
+
   EntryDetails getDetails(long ledgerIndex) {
+    DecisionCache.Item cached = store.getDecisions().findItem(ledgerIndex);
+    if (cached != null && store.getManifest().holdsEntries(ledgerIndex, ledgerIndex + 1)) {
+      return cached.details();
+    }
     ArchivedBlock archived = getBlockOfEntry(ledgerIndex);
+    EntryDetails details = loadDetails(archived, ledgerIndex);
+    store.getDecisions().offerEntry(archived.height(), details);
+    return details;
+  }
+
+  private EntryDetails loadDetails(ArchivedBlock archived, long ledgerIndex) {
     Entry entry = archived.getEntry(ledgerIndex);
     return switch (entry.content()) {
       case Entry.Decision decision ->

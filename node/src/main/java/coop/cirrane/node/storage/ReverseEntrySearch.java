@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongPredicate;
 
 /**
  * Finds the last entries of a range that match a filter. The index scans only forward, so the
@@ -18,9 +19,21 @@ final class ReverseEntrySearch {
   private final DiskLedgerStore store;
   private final EntryReader reader;
   private final EntryTags tags;
+  private final LongPredicate isExcluded;
   private final SearchResults results;
 
   ReverseEntrySearch(DiskLedgerStore store, EntryReader reader, EntryFilter filter, int maxCount) {
+    this(store, reader, filter, maxCount, _ -> false);
+  }
+
+  /** An entry whose ledger index {@code isExcluded} accepts is not loaded. */
+  ReverseEntrySearch(
+      DiskLedgerStore store,
+      EntryReader reader,
+      EntryFilter filter,
+      int maxCount,
+      LongPredicate isExcluded) {
+    this.isExcluded = isExcluded;
     this.store = store;
     this.reader = reader;
     tags = EntryTags.forFilter(filter);
@@ -83,7 +96,9 @@ final class ReverseEntrySearch {
               return blockEndIndex < endIndex;
             });
     for (long index : candidates.reversed()) {
-      results.addCandidate(index);
+      if (!isExcluded.test(index)) {
+        results.addCandidate(index);
+      }
       if (!results.hasCapacity()) {
         return index;
       }

@@ -32,7 +32,7 @@ final class SearchResults {
 
   /** Loads the entry, and keeps it if it matches. */
   void addCandidate(long ledgerIndex) {
-    long height = reader.getBlockOfEntry(ledgerIndex).height();
+    long height = reader.getHeightOfEntry(ledgerIndex);
     cost += height == lastHeight ? 0 : BLOCK_COST;
     lastHeight = height;
     EntryDetails details = reader.getDetails(ledgerIndex);

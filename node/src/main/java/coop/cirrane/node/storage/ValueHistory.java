@@ -224,7 +224,8 @@ final class ValueHistory {
   private long findUndatedIndex(long startIndex, long endIndex) {
     for (OptionalLong nextIndex = OptionalLong.of(endIndex); nextIndex.isPresent(); ) {
       EntryPage page =
-          new ReverseEntrySearch(store, reader, EntryFilter.forKeyHistory(type, key), 1)
+          new ReverseEntrySearch(
+                  store, reader, EntryFilter.forKeyHistory(type, key), 1, this::isDated)
               .findPage(startIndex, nextIndex.getAsLong());
       for (EntryDetails details : page.entries()) {
         if (details.proposal().orElseThrow().proposal().effectiveMs().isEmpty()) {
@@ -234,6 +235,10 @@ final class ValueHistory {
       nextIndex = page.nextIndex();
     }
     return -1;
+  }
+
+  private boolean isDated(long ledgerIndex) {
+    return store.getIndex().getState(IndexKeys.forDatedVersion(type, key, ledgerIndex)) != null;
   }
 
   private KeyValue readValue(long ledgerIndex) {
