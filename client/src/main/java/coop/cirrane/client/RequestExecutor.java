@@ -106,6 +106,7 @@ final class RequestExecutor {
     private final Deliveries deliveries;
     private final Reports<T> reports;
     private final Map<URI, CompletableFuture<?>> attemptsByNode = new HashMap<>();
+    private final Map<URI, Long> requestTimesNs = new HashMap<>();
 
     /** The nodes whose last attempt gave no valid answer, not even an error. */
     private final Set<URI> unreachableNodes = new HashSet<>();
@@ -229,6 +230,7 @@ final class RequestExecutor {
                 answeringNodes.add(node);
               });
       attemptsByNode.put(node, attempt);
+      requestTimesNs.put(node, System.nanoTime());
       scheduleHedge(node);
       attempt
           .thenComposeAsync(
@@ -236,6 +238,7 @@ final class RequestExecutor {
           .whenCompleteAsync(
               (value, failure) -> {
                 attemptsByNode.remove(node);
+                requestTimesNs.remove(node);
                 finishedNodes.add(node);
                 unreachableNodes.remove(node);
                 answeringNodes.remove(node);
@@ -307,12 +310,24 @@ final class RequestExecutor {
         return;
       }
       if (confirmationTimer == null) {
-        startConfirmationTimer(maxTimeoutNs);
+        startConfirmationTimer(maxTimeoutNs, measureSilenceNs(node));
       }
       applyReport(new Reports.Value<>(node, value));
     }
 
-    private void startConfirmationTimer(long availableNs) {
+    /**
+     * Returns for how long every reachable node but {@code answeredNode} has had an open request.
+     */
+    private long measureSilenceNs(URI answeredNode) {
+      long nowNs = System.nanoTime();
+      return nodes.stream()
+          .filter(node -> !node.equals(answeredNode) && !unreachableNodes.contains(node))
+          .mapToLong(node -> nowNs - requestTimesNs.getOrDefault(node, nowNs))
+          .min()
+          .orElse(0);
+    }
+
+    private void startConfirmationTimer(long availableNs, long elapsedNs) {
       if (confirmationTimer != null) {
         confirmationTimer.cancel(false);
       }
@@ -321,7 +336,7 @@ final class RequestExecutor {
               this::acceptUnconfirmedValue,
               Math.min(
                   getRemainingNs(query.serverWait()) + CONFIRMATION_TIMEOUT_NS,
-                  availableNs / 4 * 3),
+                  availableNs / 4 * 3 - elapsedNs),
               TimeUnit.NANOSECONDS);
     }
 
@@ -400,7 +415,7 @@ final class RequestExecutor {
     private void askRemainingNodes(Reports.Report<T> confirmed) {
       if (provisionalResult == null) {
         provisionalResult = confirmed;
-        startConfirmationTimer(getRemainingNs(timeout));
+        startConfirmationTimer(getRemainingNs(timeout), 0);
         listAwaitedNodes().stream()
             .filter(node -> !attemptsByNode.containsKey(node))
             .forEach(this::sendRequest);

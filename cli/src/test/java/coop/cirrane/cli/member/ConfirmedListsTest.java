@@ -249,6 +249,18 @@ class ConfirmedListsTest {
   }
 
   @Test
+  void acceptsASlowAnswerWhileTheOtherNodeIsPaused() {
+    firstProxy.setFault(FaultyNode.Fault.STALL);
+    Duration timeout = Duration.ofMillis(6_500);
+    secondProxy.editAnswers(
+        SCHEDULES_PATH, _ -> Uninterruptibles.sleepUninterruptibly(timeout.dividedBy(4)));
+    List<KeySchedule.Key> keys = List.of(new KeySchedule.Key("dispatch_rule", "price-a"));
+    assertEquals(
+        honestClient.getSchedules(keys, TIMEOUT).join(),
+        createProxyClient().getSchedules(keys, timeout).join());
+  }
+
+  @Test
   void acceptsNoUnconfirmedPageAtTheEndOfATimeout() {
     secondProxy.setFault(FaultyNode.Fault.STALL);
     CirraneClient client = cluster.createClient(firstProxy.getUrl(), secondProxy.getUrl());

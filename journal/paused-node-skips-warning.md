@@ -1,0 +1,13 @@
+# A paused node made `propose` discard a schedule
+
+**Found by** an independent model-run test of clients. With one of two nodes paused, `propose` printed "no check for cancelled values" if `--timeout` was 6 s, or if the other node took 1 s.
+
+**Cause.** The [wait for a confirmation](deadline-waives-confirmation.md), three quarters of the timeout, began at the first answer. If that took over a quarter, the call ended first.
+
+**Fix.** That wait counts from the last of the open requests to the other reachable nodes. They still get three quarters of the longest timeout, so a slow node cannot shorten it.
+
+**Test.** `ConfirmedListsTest.acceptsASlowAnswerWhileTheOtherNodeIsPaused` failed without the fix. One rerun with real processes printed the warning in all three cases.
+
+**Cost.** After a slow first answer, a silent node has less time in total than before.
+
+**Limit.** By reading, the check still fails, with its notice, if `--timeout` is below about 3 s, or if the node pauses after an earlier call of the same command.
