@@ -35,10 +35,10 @@ final class SubmissionWarnings {
     List<KeySchedule.Key> keys = Schedules.listKeys(proposals);
     Map<KeySchedule.Key, KeySchedule> schedules = new HashMap<>();
     try {
-      List<KeyChange> governanceChanges =
+      List<List<KeyChange>> governanceChanges =
           proposals.stream()
-              .flatMap(proposal -> proposal.changes().stream())
-              .filter(change -> ProposalType.isGovernance(change.type(), RulesVersion.LATEST))
+              .map(SubmissionWarnings::listGovernanceChanges)
+              .filter(changes -> !changes.isEmpty())
               .toList();
       if (!governanceChanges.isEmpty()) {
         Epoch epoch = ClientSession.await(session.getClient().getCurrentEpoch(getTimeout.get()));
@@ -72,6 +72,12 @@ final class SubmissionWarnings {
       output.printProgress(
           "warning: %d more; --dry-run lists all".formatted(warnings.size() - MAX_WARNING_COUNT));
     }
+  }
+
+  private static List<KeyChange> listGovernanceChanges(Proposal proposal) {
+    return proposal.changes().stream()
+        .filter(change -> ProposalType.isGovernance(change.type(), RulesVersion.LATEST))
+        .toList();
   }
 
   /**

@@ -148,7 +148,7 @@ final class BallotsListCommand implements Callable<Integer> {
               .toList();
       if (!changes.isEmpty()) {
         epoch = epoch == null ? operator.fetchCurrentEpoch() : epoch;
-        List<String> warnings = DominanceOptions.listWarnings(epoch.snapshot(), changes);
+        List<String> warnings = DominanceOptions.listWarnings(epoch.snapshot(), List.of(changes));
         if (!warnings.isEmpty()) {
           ballot.put("warning", "if it passes, " + String.join("; ", warnings));
         }

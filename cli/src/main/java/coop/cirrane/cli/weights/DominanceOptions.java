@@ -32,11 +32,14 @@ public final class DominanceOptions {
     return listErrors(next, member -> hasGrown(member, current, next));
   }
 
-  /** Returns one message per member whose share {@code changes} would raise to a third or more. */
-  public static List<String> listWarnings(Snapshot current, List<KeyChange> changes) {
+  /** Returns one message per member whose share the proposals would raise to a third or more. */
+  public static List<String> listWarnings(
+      Snapshot current, List<List<KeyChange>> changesByProposal) {
     PendingChanges pending = new PendingChanges(current, List.of(), NativeSignatureScheme.INSTANCE);
-    // Changes that do not apply leave the snapshot as it is.
-    var _ = pending.applyChanges(changes, index -> changes.get(index).expectedVersion());
+    for (List<KeyChange> changes : changesByProposal) {
+      // A proposal that does not apply leaves the snapshot as it is.
+      var _ = pending.applyChanges(changes, index -> changes.get(index).expectedVersion());
+    }
     return describeDominant(
             pending.getSnapshot(), member -> hasGrown(member, current, pending.getSnapshot()))
         .values()

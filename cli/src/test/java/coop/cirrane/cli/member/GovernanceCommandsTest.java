@@ -285,6 +285,27 @@ class GovernanceCommandsTest {
   }
 
   @Test
+  void warnsOfADominantMemberIfAnotherRowIsInvalid() throws IOException {
+    NodeInfo node =
+        TestNetwork.createNative(1, 1, 1, 1).createNode("second", "member-0", 5, "east");
+    Path file =
+        Files.writeString(
+            directory.resolve("rows.csv"),
+            "type,key,value\nnode_ban,removed-node,offline\nmembership_change,second,\"%s\"\n"
+                .formatted(TestNetwork.formatNodeAddition(node).replace("\"", "\"\"")));
+    String errors =
+        runOffline(
+                "propose",
+                "--node=" + cluster.getUrl(0),
+                "--timeout=90s",
+                "--member-key=" + cluster.getMemberKeyFile(0),
+                "--file=" + file,
+                "--no-wait")
+            .stderr();
+    assertTrue(errors.contains("member member-0 holds 35 of the total weight 105"), errors);
+  }
+
+  @Test
   void refusesAMembershipValueUnderAnotherKey() {
     for (List<String> command :
         List.of(
