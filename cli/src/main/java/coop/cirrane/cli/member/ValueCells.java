@@ -7,6 +7,7 @@ import coop.cirrane.cli.table.CsvLines;
 import coop.cirrane.cli.table.Table;
 import coop.cirrane.cli.table.TableRow;
 import coop.cirrane.core.json.Json;
+import java.math.BigDecimal;
 import java.text.DateFormatSymbols;
 import java.util.Currency;
 import java.util.HashSet;
@@ -49,6 +50,22 @@ final class ValueCells {
   private static final Pattern DATE_WITH_WORD =
       Pattern.compile("(?:[0-9]{1,2}[-./\\h]{1,2})?([\\p{L}\\p{M}]+)[-./\\h]{1,2}[0-9]{2,4}");
 
+  /**
+   * These English words are also Italian or Portuguese months, which spreadsheets write in lower or
+   * title case.
+   */
+  private static final Pattern NUMBERED_NAME = Pattern.compile("(GEN|SET|OUT)\\P{L}+");
+
+  /** How spreadsheets in other languages write TRUE and FALSE. */
+  private static final Pattern LOCALIZED_BOOLEAN =
+      Pattern.compile(
+          "WAHR|FALSCH|VRAI|FAUX|VERDADERO|VERDADEIRO|VERO|FALSO|WAAR|ONWAAR|SAND|FALSK|SANT|FALSKT"
+              + "|SANN|USANN|TOSI|EPÄTOSI|PRAWDA|FAŁSZ|PRAVDA|NEPRAVDA|IGAZ|HAMIS|DOĞRU|YANLIŞ|ИСТИНА|ЛОЖЬ");
+
+  /** How a spreadsheet writes a large number, with only the digits that it displays. */
+  private static final Pattern SPREADSHEET_EXPONENT =
+      Pattern.compile("-?[1-9](\\.[0-9]{1,30})?E\\+[0-9]{2,3}");
+
   /** Loading every locale is slow, so only a cell in the form of a date causes it. */
   private static final Supplier<Set<String>> MONTH_NAMES =
       Suppliers.memoize(ValueCells::loadMonthNames);
@@ -89,6 +106,7 @@ final class ValueCells {
 
   private static Set<String> loadMonthNames() {
     Set<String> names = new HashSet<>();
+    names.add("mrz"); // German Excel's March, which the JDK lacks.
     for (Locale locale : Locale.getAvailableLocales()) {
       DateFormatSymbols symbols = DateFormatSymbols.getInstance(locale);
       Stream.of(symbols.getShortMonths(), symbols.getMonths())
@@ -101,6 +119,7 @@ final class ValueCells {
   private static boolean isDate(String cell) {
     Matcher matcher = DATE_WITH_WORD.matcher(cell);
     return matcher.matches()
+        && !NUMBERED_NAME.matcher(cell).matches()
         && MONTH_NAMES.get().contains(matcher.group(1).toLowerCase(Locale.ROOT));
   }
 
@@ -110,6 +129,14 @@ final class ValueCells {
         !THOUSANDS_OR_DECIMAL.matcher(cell).matches()
             || (cell.contains(".") && !mayHaveDecimalCommas),
         "value \"%s\" is ambiguous, because its separator can mark thousands or decimals; omit a thousands separator, or append a 0 to decimals",
+        cell);
+    checkArgument(
+        !SPREADSHEET_EXPONENT.matcher(cell).matches() || new BigDecimal(cell).scale() >= 0,
+        "value \"%s\" may be rounded; write all of its digits",
+        cell);
+    checkArgument(
+        !LOCALIZED_BOOLEAN.matcher(cell).matches(),
+        "value \"%s\" looks like a localized boolean; write true or false, or put text in double quotes",
         cell);
     if (cell.startsWith("{")
         || cell.startsWith("[")

@@ -183,6 +183,18 @@ class ProposalFileTest {
         "#ЗНАЧ!",
         "#Н/Д",
         "Jan-15",
+        "Mrz 25",
+        "01. Mrz 27",
+        "gen-01",
+        "Out-24",
+        "15-GEN-27",
+        "OKT-15",
+        "FALSCH",
+        "WAHR",
+        "VRAI",
+        "ЛОЖЬ",
+        "1.23457E+11",
+        "-1E+11",
         "Okt 15",
         "janv-15",
         "févr.-15",
@@ -207,6 +219,10 @@ class ProposalFileTest {
         "day 3",
         "#ff00aa",
         "May",
+        "GEN-01",
+        "SET-10",
+        "OUT-24",
+        "sand",
         "zone-15",
         "tier 10",
         "plan-2027",
@@ -254,6 +270,12 @@ class ProposalFileTest {
   void refusesAStrayQuoteThatHidesATextRowOfAnAddedType() throws IOException {
     signFile("a.csv", "type,key,value,notes\ndispatch_rule,a,on,\"old\nCurtailment,b,off,pipe 5\"")
         .assertBadInput("resemble rows");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1e6", "1E-05", "1.200E+03"})
+  void readsAnExponentThatHidesNoSpreadsheetDigits(String cell) throws IOException {
+    signFile("a.csv", "type,key,value\ndispatch_rule,a," + cell).assertExitCode(0);
   }
 
   @Test
