@@ -62,6 +62,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   private final Cancellation cancellation = new Cancellation();
   private boolean isBusy;
   private boolean closesAfterResponse;
+  private boolean acceptsChunks;
 
   HttpConnection(Services services, ConnectionGuard guard) {
     this.services = services;
@@ -77,6 +78,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     }
     isBusy = true;
     closesAfterResponse = !HttpUtil.isKeepAlive(message) || message.decoderResult().isFailure();
+    acceptsChunks = message.protocolVersion().compareTo(HttpVersion.HTTP_1_1) >= 0;
     try {
       startRequest(context, message);
     } catch (RuntimeException e) {
@@ -206,7 +208,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         .set(HttpHeaderNames.CONTENT_TYPE, "text/event-stream")
         // Otherwise nginx holds events back until its buffer is full.
         .set("x-accel-buffering", "no");
-    HttpUtil.setTransferEncodingChunked(response, true);
+    // HTTP/1.0 has no chunks, so the end of the connection ends the body.
+    HttpUtil.setTransferEncodingChunked(response, acceptsChunks);
+    HttpUtil.setKeepAlive(response, acceptsChunks);
     try {
       context.write(response);
       boolean isOpen = sendChunk(context, stream.preamble().getBytes(StandardCharsets.UTF_8));

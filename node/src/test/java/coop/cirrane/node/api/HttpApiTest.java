@@ -39,8 +39,10 @@ import coop.cirrane.node.TestSupport;
 import coop.cirrane.node.config.ApiConfig;
 import coop.cirrane.node.config.MemberKey;
 import coop.cirrane.node.runtime.Resources;
+import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -223,6 +225,27 @@ class HttpApiTest {
                 HttpResponse.BodyHandlers.ofLines())
             .body()) {
       assertEquals("id: " + missedIndex, lines.findFirst().orElseThrow());
+    }
+  }
+
+  @Test
+  void sendsEventsWithoutChunksToAnHttp10Client() throws IOException {
+    try (Socket socket =
+        new Socket(InetAddress.getLoopbackAddress(), cluster.getUrl(0).getPort())) {
+      socket.setSoTimeout((int) TIMEOUT.toMillis());
+      socket
+          .getOutputStream()
+          .write(
+              "GET /v1/events HTTP/1.0\r\nHost: localhost\r\n\r\n"
+                  .getBytes(StandardCharsets.US_ASCII));
+      BufferedReader reader =
+          new BufferedReader(
+              new InputStreamReader(socket.getInputStream(), StandardCharsets.UTF_8));
+      List<String> headers = reader.lines().takeWhile(line -> !line.isEmpty()).toList();
+      String firstLine = reader.readLine();
+      assertTrue(firstLine.startsWith("id: "), firstLine);
+      assertFalse(headers.contains("transfer-encoding: chunked"), headers.toString());
+      assertTrue(headers.contains("connection: close"), headers.toString());
     }
   }
 
