@@ -99,6 +99,30 @@ class DeadlineRulesTest {
   }
 
   @Test
+  void aLeaderSpreadsWithdrawalsFromOverdueBatchesOverBlocks() {
+    String value = "1".repeat(Limits.MAX_VALUE_BYTES);
+    List<SignedProposal> withdrawn = new ArrayList<>();
+    for (int index = 0; index < 10; index++) {
+      withdrawn.add(createProposal("1", 60_000));
+      chain.openBatch(
+          Stream.concat(
+                  Stream.of(withdrawn.getLast()),
+                  Stream.generate(() -> createProposal(value, 1_000)).limit(100))
+              .toArray(SignedProposal[]::new));
+    }
+    chain.advanceTime(2_000);
+    for (int index = 0; index < 5; index++) {
+      ExecutedBlock block =
+          chain.commitBlock(
+              builder ->
+                  withdrawn.removeIf(
+                      signed -> builder.addWithdrawal(chain.network().createWithdrawal(signed))));
+      assertTrue(block.decisions().size() < 500, block.decisions().size() + " decisions");
+    }
+    assertEquals(List.of(), withdrawn);
+  }
+
+  @Test
   void boundaryExtendsNoDeadline() {
     Digest batch = chain.openBatch(createProposal("1", 10_000));
     chain.approveProposals(chain.createProposal(ProposalType.WEIGHT_CHANGE, "node-0000", "11"));

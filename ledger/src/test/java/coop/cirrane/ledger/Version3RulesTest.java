@@ -17,15 +17,18 @@ import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -100,11 +103,23 @@ class Version3RulesTest {
     chain = createChain(rulesVersion);
     List<BallotSet> sets =
         openBacklog().stream().map(hash -> chain.signSet(3, Map.of(hash, "y"))).toList();
+    String message =
+        getRefusalMessage(
+            chain,
+            new BlockBody(
+                0, List.of(), List.of(), List.of(), List.of(), List.of(), sets, List.of()));
+
+    // Version 2 executes the body, and only then finds that the header does not match.
+    assertTrue(
+        message.contains(rulesVersion == 3 ? "MAX_EXTRA_WORK_PER_BLOCK" : "expected "), message);
+  }
+
+  /** Returns why a follower refuses {@code body} under a header with false results. */
+  private static String getRefusalMessage(TestChain chain, BlockBody body) {
     BlockHeader empty = chain.startBlock(chain.getState()).build().block().header();
     Block block =
         Block.create(
-            new BlockBody(
-                0, List.of(), List.of(), List.of(), List.of(), List.of(), sets, List.of()),
+            body,
             bodyHash ->
                 new BlockHeader(
                     empty.epoch(),
@@ -124,16 +139,27 @@ class Version3RulesTest {
                     Digest.ZERO,
                     Digest.ZERO));
 
-    String message =
-        String.valueOf(
-            assertThrows(
-                    InvalidBlockException.class,
-                    () -> chain.ledger().execute(chain.getState(), block))
-                .getMessage());
+    return String.valueOf(
+        assertThrows(
+                InvalidBlockException.class, () -> chain.ledger().execute(chain.getState(), block))
+            .getMessage());
+  }
 
-    // Version 2 executes the body, and only then finds that the header does not match.
-    assertTrue(
-        message.contains(rulesVersion == 3 ? "MAX_EXTRA_WORK_PER_BLOCK" : "expected "), message);
+  /** The message names only the header, so the body was admitted. */
+  @Test
+  @Tag("known-issue")
+  void knownIssueAValidBlockExceedsTheExpiryLimitThroughWithdrawals() {
+    TestChain chain = new TestChain(TestNetwork.createModelled(10, 10, 10, 10));
+    List<Withdrawal> withdrawals = new ArrayList<>();
+    for (int count = 0; count < 3 * LedgerLimits.MAX_LOADED_BATCHES_PER_BLOCK; count++) {
+      SignedProposal signed = chain.createProposal(ProposalType.DISPATCH_RULE, "key", "1");
+      chain.openBatch(signed);
+      withdrawals.add(chain.network().createWithdrawal(signed));
+    }
+    chain.advanceTime(120_000);
+    String message =
+        getRefusalMessage(chain, BlockBody.ofOtherInputs(withdrawals, List.of(), List.of()));
+    assertTrue(message.startsWith("expected "), "fixed: expect this refusal: " + message);
   }
 
   /** Releases before 0.3.0 sign such a set. */

@@ -77,6 +77,9 @@ final class BallotInputs {
   private final DecisionWork work;
   private long maxWork;
 
+  /** The overdue batches that only withdrawals make the block evaluate. Null in a replay. */
+  private @Nullable ExpiryBudget withdrawalBudget;
+
   @SuppressWarnings("UnusedVariable") // See Tally.prefetchRow.
   private long prefetchedBits;
 
@@ -105,6 +108,7 @@ final class BallotInputs {
     this.timestampMs = timestampMs;
     isVersion1 = parent.epoch().isVersion1();
     work = new DecisionWork(parent.epoch());
+    withdrawalBudget = new ExpiryBudget(isVersion1);
     maxWork = isVersion1 ? Long.MAX_VALUE : BallotLimits.MAX_EXTRA_WORK_PER_BLOCK;
     nodeCount = parent.epoch().snapshot().nodeCount();
     version1LaterSheetCounts = new int[isVersion1 ? nodeCount : 0];
@@ -112,6 +116,7 @@ final class BallotInputs {
 
   /** Lifts the limits that an honest leader observes, but that make no block invalid. */
   void liftLeaderLimits() {
+    withdrawalBudget = null;
     if (parent.epoch().rulesVersion() < RulesVersion.THIRD) {
       maxWork = Long.MAX_VALUE;
     }
@@ -431,7 +436,16 @@ final class BallotInputs {
     if (rejection.isPresent()) {
       return rejection.map(Rejection::message);
     }
-    BatchUpdate update = registerUpdate(location.orElseThrow().batch());
+    BatchSummary batch = location.orElseThrow().batch();
+    if (withdrawalBudget != null
+        && batch.open().firstDeadlineMs() < timestampMs
+        && !updatesByHeight.containsKey(batch.height())) {
+      if (withdrawalBudget.isExhausted()) {
+        return Optional.of("the withdrawals expire more batches than one block should");
+      }
+      withdrawalBudget.chargeBatch(batch);
+    }
+    BatchUpdate update = registerUpdate(batch);
     if (!update.addWithdrawal(location.orElseThrow().position(), withdrawal)) {
       return Optional.of("the block already withdraws proposal " + withdrawal.proposalId());
     }

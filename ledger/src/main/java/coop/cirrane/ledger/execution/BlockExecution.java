@@ -1,6 +1,5 @@
 package coop.cirrane.ledger.execution;
 
-import coop.cirrane.core.Limits;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.Digest;
@@ -132,24 +131,15 @@ final class BlockExecution {
 
   /** Has the block evaluate the batches with the earliest deadlines before {@code expiryTimeMs}. */
   private void registerExpiredBatches(BallotInputs ballots, long expiryTimeMs) {
-    int maxByteCount =
-        parent.epoch().isVersion1() ? Integer.MAX_VALUE : LedgerLimits.MAX_BATCH_BYTES;
-    int batchCount = 0;
-    int proposalCount = 0;
-    int byteCount = 0;
+    ExpiryBudget budget = new ExpiryBudget(parent.epoch().isVersion1());
     for (BatchIndex.Timer deadline : parent.batches.deadlines()) {
-      if (deadline.timeMs() >= expiryTimeMs
-          || batchCount == LedgerLimits.MAX_LOADED_BATCHES_PER_BLOCK
-          || proposalCount >= Limits.MAX_BATCH_SIZE
-          || byteCount >= maxByteCount) {
+      if (deadline.timeMs() >= expiryTimeMs || budget.isExhausted()) {
         return;
       }
       BatchSummary batch = batches.getBatch(deadline.height());
       if (!parent.isVoid(batch)) {
         ballots.registerUpdate(batch);
-        batchCount++;
-        proposalCount += batch.open().count();
-        byteCount += batch.open().byteCount();
+        budget.chargeBatch(batch);
       }
     }
   }
