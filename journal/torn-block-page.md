@@ -20,6 +20,6 @@ block log through a rename; it rewrote that file in place.
 One more sync per sync of the ledger, in the background.
 
 **Not covered.** These still depend on a peer's copy: the segment of a backfill, the unindexed blocks that a start writes again in place, and a segment page that the kernel
-writes back, and tears, while its copy is torn too. From reading the code, a torn page in the claim files can drop other nodes' latest signatures, and one in `manual-votes.db` is reported at the start.
+writes back, and tears, while its copy is torn too. The [claim files](torn-claim-page.md) and [RocksDB](torn-manifest-page.md) had the same fault.
 
 **Tests.** `aTornAppendLosesNoSyncedBlock` in `BlockLogTest` and `LedgerRecoveryTest`, both seen failing without the fix. With it, each four-node case served all entries in two of two runs.

@@ -64,7 +64,7 @@ public final class BlockLog implements AutoCloseable {
   public List<SignedBlock> load() throws IOException {
     DurableFiles.createDirectories(directory);
     LastPage.restorePage(
-        directory,
+        directory.resolve(LastPage.FILE_NAME),
         (_, file) ->
             Set.copyOf(
                 Lists.transform(
@@ -141,7 +141,7 @@ public final class BlockLog implements AutoCloseable {
    */
   public void copyLastPage() throws IOException {
     if (active != null && !isLastPageCopied) {
-      LastPage.readPage(active.file(), endOffset).writeCopy();
+      LastPage.readPage(active.file(), endOffset).writeCopy(LastPage.FILE_NAME);
       isLastPageCopied = true;
     }
   }

@@ -1,8 +1,11 @@
 package coop.cirrane.node.disk;
 
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
+
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import coop.cirrane.consensus.host.ClaimChunk;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -18,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,15 +39,26 @@ public final class ClaimFiles implements AutoCloseable {
   private List<Path> unreadFiles;
 
   /** A file that is open for appends. */
-  private static final class AppendFile {
+  private static final class AppendFile implements AutoCloseable {
     final Path path;
+    final Path pageCopyFile;
     FileChannel channel;
     long endOffset;
     boolean isDirty;
+    boolean isLastPageCopied;
 
-    /** Drops what follows the valid records of the file. */
+    /** Repairs a torn page, and drops what follows the valid records of the file. */
     AppendFile(Path path) throws IOException {
       this.path = path;
+      pageCopyFile = path.resolveSibling(LastPage.FILE_NAME + "-" + path.getFileName());
+      LastPage.restorePage(
+          pageCopyFile,
+          (_, version) ->
+              Streams.mapWithIndex(
+                      Streams.stream(readChunks(version)),
+                      (chunk, index) ->
+                          Map.entry(index, Checksums.computeCrc32c(ByteBuffer.wrap(chunk))))
+                  .collect(toImmutableSet()));
       for (byte[] chunk : readChunks(path)) {
         endOffset += RECORD_HEADER_BYTES + chunk.length;
       }
@@ -59,19 +74,39 @@ public final class ClaimFiles implements AutoCloseable {
       channel.close();
       channel = openChannel();
       endOffset = channel.size();
+      isDirty = false;
+      isLastPageCopied = false;
     }
 
     void appendChunk(byte[] chunk) throws IOException {
+      copyLastPage();
+      isDirty = true;
       byte[] record = encodeRecord(chunk);
       DurableFiles.writeFully(channel, ByteBuffer.wrap(record), endOffset);
       endOffset += record.length;
-      isDirty = true;
     }
 
     void sync() throws IOException {
       if (isDirty) {
         channel.force(false);
         isDirty = false;
+        isLastPageCopied = false;
+      }
+    }
+
+    /** Saves the records in the page that the next append rewrites. */
+    void copyLastPage() throws IOException {
+      if (!isLastPageCopied && endOffset > 0) {
+        LastPage.readPage(path, endOffset).writeCopy(pageCopyFile.getFileName().toString());
+      }
+      isLastPageCopied = true;
+    }
+
+    @Override
+    public void close() throws IOException {
+      try (var _ = channel) {
+        sync();
+        Files.deleteIfExists(pageCopyFile); // No write is left that could tear.
       }
     }
   }
@@ -174,12 +209,14 @@ public final class ClaimFiles implements AutoCloseable {
   public void sync() throws IOException {
     current.sync();
     pending.sync();
+    current.copyLastPage();
+    pending.copyLastPage();
   }
 
   @Override
   public void close() throws IOException {
-    try (var _ = current.channel) {
-      pending.channel.close();
+    try (var _ = current) {
+      pending.close();
     }
   }
 }

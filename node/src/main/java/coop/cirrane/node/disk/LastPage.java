@@ -1,9 +1,11 @@
 package coop.cirrane.node.disk;
 
+import com.google.common.io.ByteStreams;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.DecodingException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -20,8 +22,8 @@ import java.util.Set;
  * records must have checksums. See journal/torn-block-page.md.
  */
 public final class LastPage {
-  /** The file that holds the copy, in the directory of the log's files. */
-  private static final String FILE_NAME = "last-page";
+  /** Starts the name of each file that holds a copy. It is in the directory of the log's files. */
+  public static final String FILE_NAME = "last-page";
 
   private static final int PAGE_BYTES = DoublewriteRecord.PAGE_BYTES;
   private static final int FORMAT_VERSION = 1;
@@ -57,7 +59,7 @@ public final class LastPage {
   }
 
   /** Overwrites and syncs the copy. Requires that the log is synced up to {@link #endOffset}. */
-  public void writeCopy() throws IOException {
+  public void writeCopy(String copyName) throws IOException {
     byte[] payload =
         new ByteWriter()
             .writeByte(FORMAT_VERSION)
@@ -69,7 +71,7 @@ public final class LastPage {
         ByteBuffer.allocate(FILE_BYTES)
             .put(payload)
             .putInt(Checksums.computeCrc32c(ByteBuffer.wrap(payload)));
-    Path file = logFile.resolveSibling(FILE_NAME);
+    Path file = logFile.resolveSibling(copyName);
     boolean isNew = !Files.exists(file);
     try (FileChannel channel =
         FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
@@ -81,20 +83,16 @@ public final class LastPage {
     }
   }
 
-  public static void deleteCopy(Path directory) throws IOException {
-    Files.deleteIfExists(directory.resolve(FILE_NAME));
-  }
-
-  private static Optional<LastPage> readCopy(Path directory) {
+  private static Optional<LastPage> readCopy(Path copyFile) {
     try {
-      ByteReader reader = new ByteReader(Files.readAllBytes(directory.resolve(FILE_NAME)));
+      ByteReader reader = new ByteReader(Files.readAllBytes(copyFile));
       int version = reader.readByte();
       String name = reader.readString(MAX_NAME_BYTES);
       long endOffset = reader.readLong();
       byte[] bytes = reader.readBytes(PAGE_BYTES);
       return version == FORMAT_VERSION
               && Checksums.computeCrc32c(ByteBuffer.wrap(reader.copySince(0))) == reader.readInt()
-          ? Optional.of(new LastPage(directory.resolve(name), endOffset, bytes))
+          ? Optional.of(new LastPage(copyFile.resolveSibling(name), endOffset, bytes))
           : Optional.empty();
     } catch (IOException | DecodingException _) {
       return Optional.empty(); // The copy is missing, or it was the torn write.
@@ -105,25 +103,28 @@ public final class LastPage {
    * Atomically puts the copied page back into its file, if that adds intact records and removes
    * none. A stale copy therefore does no harm.
    */
-  public static void restorePage(Path directory, RecordScanner scanner) throws IOException {
-    LastPage copy = readCopy(directory).filter(LastPage::differsFromLog).orElse(null);
+  public static void restorePage(Path copyFile, RecordScanner scanner) throws IOException {
+    LastPage copy = readCopy(copyFile).filter(LastPage::differsFromLog).orElse(null);
     if (copy == null) {
       return;
     }
-    byte[] content;
-    try {
-      content = Files.readAllBytes(copy.logFile);
+    try (InputStream input = Files.newInputStream(copy.logFile)) {
+      ByteStreams.exhaust(input);
     } catch (IOException _) {
       return; // The log's own recovery handles an unreadable file.
     }
-    ByteBuffer.wrap(content).put((int) copy.endOffset - copy.bytes.length, copy.bytes);
-    Path candidate = Files.write(directory.resolve(FILE_NAME + ".repair.tmp"), content);
+    Path candidate = copyFile.resolveSibling(FILE_NAME + ".repair.tmp");
+    Files.copy(copy.logFile, candidate, StandardCopyOption.REPLACE_EXISTING);
+    try (FileChannel channel = FileChannel.open(candidate, StandardOpenOption.WRITE)) {
+      DurableFiles.writeFully(
+          channel, ByteBuffer.wrap(copy.bytes), copy.endOffset - copy.bytes.length);
+    }
     Set<?> oldRecords = scanner.scanRecords(copy.logFile, copy.logFile);
     Set<?> newRecords = scanner.scanRecords(copy.logFile, candidate);
     if (newRecords.size() > oldRecords.size() && newRecords.containsAll(oldRecords)) {
       DurableFiles.sync(candidate);
       Files.move(candidate, copy.logFile, StandardCopyOption.ATOMIC_MOVE);
-      DurableFiles.sync(directory);
+      DurableFiles.syncParent(copy.logFile);
     } else {
       Files.delete(candidate);
     }

@@ -4,8 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Streams;
+import com.google.common.io.MoreFiles;
 import coop.cirrane.consensus.host.ClaimChunk;
 import coop.cirrane.consensus.host.ClaimChunk.Target;
+import coop.cirrane.node.storage.TestFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -14,6 +16,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ClaimFilesTest {
   @TempDir Path directory;
@@ -94,5 +98,52 @@ class ClaimFilesTest {
     }
     appendChunk(6, false);
     assertEquals(List.of(1, 2, 3, 4, 5, 6), loadNumbers());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, false", "5000, false", "100, true", "5000, true"})
+  void aTornAppendLosesNoSyncedChunk(int chunkLength, boolean replacesFiles, @TempDir Path image)
+      throws IOException {
+    try (ClaimFiles files = new ClaimFiles(directory)) {
+      files.append(new ClaimChunk(Target.CURRENT_GENERATION, createChunk(1, chunkLength)));
+      files.append(new ClaimChunk(Target.PENDING, createChunk(2, chunkLength)));
+      files.sync();
+      if (replacesFiles) {
+        files.append(new ClaimChunk(Target.NEW_GENERATION, createChunk(3, chunkLength)));
+        files.replacePending(createChunk(4, chunkLength));
+      }
+      tearNextAppends(files, image);
+    }
+    directory = image;
+    assertEquals(replacesFiles ? List.of(1, 3, 4) : List.of(1, 2), loadNumbers());
+  }
+
+  @Test
+  void aTornAppendLosesNoChunkOfAnEarlierProcess(@TempDir Path image) throws IOException {
+    appendChunk(1, false);
+    try (ClaimFiles files = new ClaimFiles(directory)) {
+      tearNextAppends(files, image);
+    }
+    directory = image;
+    assertEquals(List.of(1), loadNumbers());
+  }
+
+  private static byte[] createChunk(int number, int length) {
+    byte[] chunk = new byte[length];
+    Arrays.fill(chunk, (byte) number);
+    return chunk;
+  }
+
+  /** Writes to {@code image} what a power loss during an append to each file leaves. */
+  private void tearNextAppends(ClaimFiles files, Path image) throws IOException {
+    long currentSize = Files.size(directory.resolve("current"));
+    long pendingSize = Files.size(directory.resolve("pending"));
+    files.append(new ClaimChunk(Target.CURRENT_GENERATION, new byte[] {9}));
+    files.append(new ClaimChunk(Target.PENDING, new byte[] {9}));
+    for (Path file : MoreFiles.listFiles(directory)) {
+      Files.copy(file, image.resolve(file.getFileName()));
+    }
+    TestFiles.scramblePage(image.resolve("current"), currentSize);
+    TestFiles.scramblePage(image.resolve("pending"), pendingSize);
   }
 }

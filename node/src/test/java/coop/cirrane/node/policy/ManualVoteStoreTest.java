@@ -9,11 +9,17 @@ import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.node.storage.TestFiles;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,5 +72,42 @@ class ManualVoteStoreTest {
     String message =
         assertThrows(IOException.class, () -> new ManualVoteStore(directory)).getMessage();
     assertTrue(message.contains("delete"), message);
+  }
+
+  /** Hard links keep the files of the acknowledged state, and show the later writes to them. */
+  @Test
+  void aTornAppendLosesNoAcknowledgedVote() throws IOException {
+    Path original = directory.resolve("original");
+    List<ManualVoteStore.Vote> votes =
+        IntStream.range(
+                0, 7) // The eighth flush starts a compaction, which would race with the links.
+            .mapToObj(
+                index -> new ManualVoteStore.Vote(new Digest(index, 0, 0, 0), Choice.NO, 1, false))
+            .toList();
+    try (ManualVoteStore store = new ManualVoteStore(original)) {
+      store.writeVotes(votes.subList(0, 1));
+      for (int count = 1; count < votes.size(); count++) {
+        Path dataDirectory = directory.resolve("image-" + count);
+        Path image = Files.createDirectories(dataDirectory.resolve(ManualVoteStore.DIRECTORY_NAME));
+        Map<Path, Long> oldSizes = new HashMap<>();
+        for (Path file : MoreFiles.listFiles(original.resolve(ManualVoteStore.DIRECTORY_NAME))) {
+          try {
+            Path link = Files.createLink(image.resolve(file.getFileName()), file);
+            oldSizes.put(link, Files.size(link));
+          } catch (NoSuchFileException expected) {
+            // RocksDB deletes obsolete files in the background.
+          }
+        }
+        store.writeVotes(List.of(votes.get(count)));
+        for (var entry : oldSizes.entrySet()) {
+          if (Files.size(entry.getKey()) > entry.getValue()) {
+            TestFiles.scramblePage(entry.getKey(), entry.getValue());
+          }
+        }
+        try (ManualVoteStore restarted = new ManualVoteStore(dataDirectory)) {
+          assertEquals(votes.subList(0, count), restarted.listVotes(Optional.empty(), count));
+        }
+      }
+    }
   }
 }

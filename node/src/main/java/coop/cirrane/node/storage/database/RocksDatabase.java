@@ -1,6 +1,7 @@
 package coop.cirrane.node.storage.database;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -132,7 +134,7 @@ public final class RocksDatabase implements AutoCloseable {
             .setCompactionOptionsUniversal(
                 register(new CompactionOptionsUniversal()).setSizeRatio(20).setMinMergeWidth(3));
     DBOptions options =
-        register(new DBOptions())
+        register(createManifestOptions())
             .setCreateIfMissing(true)
             .setCreateMissingColumnFamilies(true)
             .setAllowFAllocate(false)
@@ -162,6 +164,19 @@ public final class RocksDatabase implements AutoCloseable {
       closeResources();
       throw e;
     }
+  }
+
+  /**
+   * Makes every flush or compaction write a new manifest, since a torn append would destroy the
+   * synced records in its page (journal/torn-manifest-page.md). The binding lacks one of the
+   * setters.
+   */
+  private static DBOptions createManifestOptions() {
+    Properties properties = new Properties();
+    properties.setProperty("max_manifest_file_size", "0");
+    properties.setProperty("max_manifest_space_amp_pct", "0");
+    return requireNonNull(
+        DBOptions.getDBOptionsFromProps(properties), "RocksDB rejected the manifest options");
   }
 
   private void closeResources() {

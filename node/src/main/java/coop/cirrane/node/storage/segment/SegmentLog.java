@@ -182,7 +182,7 @@ public final class SegmentLog implements Closeable {
    */
   public void restoreLastPage() throws IOException {
     LastPage.restorePage(
-        directory,
+        directory.resolve(LastPage.FILE_NAME),
         (logFile, version) -> {
           try (SegmentFile file = new SegmentFile(version, SegmentFile.parseFirstHeight(logFile))) {
             int[] offsets = file.scan().offsets();
@@ -330,7 +330,7 @@ public final class SegmentLog implements Closeable {
       file.getFD().sync();
     }
     if (lastPage != null) {
-      lastPage.writeCopy();
+      lastPage.writeCopy(LastPage.FILE_NAME);
     }
     if (syncsDirectory) {
       DurableFiles.sync(directory);
@@ -378,7 +378,8 @@ public final class SegmentLog implements Closeable {
             && !protectedAppender.hasUnsyncedRecords
             && unsyncedSealedFiles.isEmpty()
             && syncFailure == null) {
-          LastPage.deleteCopy(directory); // No write is left that could tear.
+          // No write is left that could tear.
+          Files.deleteIfExists(directory.resolve(LastPage.FILE_NAME));
         }
         protectedAppender = null;
       }
