@@ -16,7 +16,8 @@ earlier epochs' batches that the tallies lack. Each gets the usual checks agains
 `anUnrecordedYesOfAnEarlierEpochIsCastIfItsBatchClosesDuringTheReplay` and `aSheetIsNeededUntilItsQuestionsAreStored`. One rerun of the first case passed.
 
 **Cost.** After a start, one read of a batch's ballots per listed position, on the policy thread. After a stop just behind a boundary, that covers the decisions of up to 10 s and the open proposals.
-Not measured. No format changed.
+In one run with five nodes and 30,000 decisions before the boundary, the policy thread used 6 s of CPU in the first 15 s, and webhook ballots took under 0.3 s.
+Larger clusters were not measured. No format changed.
 
 **Limit**, by reading. An unrecorded yes is omitted if the process ends between the commit that closes its batch and the journal's next sync. Checking those too would add
 a read for every recent decision to every start.
