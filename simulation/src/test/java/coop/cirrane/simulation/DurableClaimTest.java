@@ -118,8 +118,17 @@ class DurableClaimTest extends ClusterTest {
 
   @Test
   void aRecoveryReplyReturnsEveryHeldSetOfItsReceiver() {
+    assertRecoveryReplyReturnsSets(2 * Message.MAX_SET_CLAIM_COUNT, false);
+  }
+
+  /** The invariant {@code WORK} allows one message about 512 checks. */
+  @Test
+  void aRecoveryQueryDoesNotMakeARestartedHolderVerifyEverySet() {
+    assertRecoveryReplyReturnsSets(900, true);
+  }
+
+  private void assertRecoveryReplyReturnsSets(int setCount, boolean restartsHolder) {
     SimulatedNode holder = getFollowers().getFirst();
-    int setCount = 2 * Message.MAX_SET_CLAIM_COUNT;
     isVotingDisabled = true;
     for (int count = 0; count < setCount; count++) {
       submitProposal();
@@ -150,6 +159,10 @@ class DurableClaimTest extends ClusterTest {
                           new Sheet(
                               block.hash(),
                               TestNetwork.parseChoices("-".repeat(position) + "y")))));
+    }
+    if (restartsHolder) {
+      holder.crash();
+      holder.start();
     }
     send(holder, new Message.RecoveryQuery(getEpoch().number(), 1, true));
     advanceSeconds(1);

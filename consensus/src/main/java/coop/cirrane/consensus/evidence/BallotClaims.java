@@ -66,6 +66,9 @@ final class BallotClaims {
 
   private static final long MAX_OLD_BYTES_IF_CLOSED = 1 << 20;
 
+  /** Per budget. A recovery query or a search verifies all sets of one signer in one step. */
+  private static final int MAX_UNCHECKED_SET_COUNT = 64;
+
   /** Per maintenance run. */
   private static final int MAX_READ_PART_COUNT = 64;
 
@@ -139,7 +142,7 @@ final class BallotClaims {
     this.findBatchSize = findBatchSize;
   }
 
-  /** The signature is checked only when something depends on it. */
+  /** The signatures of a budget's first sets are checked only when something depends on them. */
   void addBallots(SharedSet shared, int senderIndex, Source source, long receivedMs) {
     BallotSet ballots = shared.set();
     int signerIndex = ballots.signerIndex();
@@ -190,6 +193,12 @@ final class BallotClaims {
         isConflicting
             ? budgets.conflicting
             : held.parts.stream().anyMatch(this::isCountable) ? budgets.countable : uncountable;
+    // An invalid set from its signer is held, since its shares can be valid.
+    if (budget.getItems().size() >= MAX_UNCHECKED_SET_COUNT
+        && !held.verify(context)
+        && held.mayBeForged()) {
+      return;
+    }
     if (makeRoom(budget, held)) {
       budget.add(held);
       for (Part part : held.parts) {
