@@ -19,5 +19,4 @@ earlier epochs' batches that the tallies lack. Each gets the usual checks agains
 In one run with five nodes and 30,000 decisions before the boundary, the policy thread used 6 s of CPU in the first 15 s, and webhook ballots took under 0.3 s.
 Larger clusters were not measured. No format changed.
 
-**Limit**, by reading. An unrecorded yes is omitted if the process ends between the commit that closes its batch and the journal's next sync. Checking those too would add
-a read for every recent decision to every start.
+**Related.** That fix left out [a yes on a closed batch](crash-loses-late-yes.md).

@@ -98,7 +98,7 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
         new ManualVoting(nodeId, thread, replica, ledger, deferred.index, votes, decidedProposals);
     scanner = new ManualVoteScanner(thread, replica, ledger, votes, decidedProposals);
     storedQuestions =
-        new StoredQuestions(thread, replica, deferred, decidedProposals, dataDirectory);
+        new StoredQuestions(nodeId, thread, replica, deferred, decidedProposals, dataDirectory);
     status = deferred.getStatus();
   }
 

@@ -11,6 +11,7 @@ import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.PackedBatch;
+import coop.cirrane.ledger.SignerBallots;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.table.BatchProposals;
 import coop.cirrane.ledger.table.KeyValue;
@@ -38,6 +39,7 @@ import java.util.function.Supplier;
  * @param findOpeningHeader looks up a stored final block by its batch's opening hash; thread-safe
  * @param isBatchClosed whether the block at a height is final and its batch has left the state;
  *     thread-safe
+ * @param readBallots returns the first page of {@link Ledger#readBallots} in an epoch; thread-safe
  * @param isBackfilling whether the store lacks blocks that a checkpoint skipped; thread-safe
  * @param castBallots passes choices to the replica; thread-safe
  * @param hasChoice whether the replica holds any choice on that proposal, after the earlier calls
@@ -56,6 +58,7 @@ public record ReplicaAccess(
     LongFunction<List<SignedProposal>> readProposals,
     Function<Digest, Optional<BlockHeader>> findOpeningHeader,
     LongPredicate isBatchClosed,
+    BiFunction<Long, SignerBallots, SignerBallots.Page> readBallots,
     BooleanSupplier isBackfilling,
     Consumer<List<DeferredChoice>> castBallots,
     Predicate<DeferredChoice> hasChoice,
@@ -106,6 +109,7 @@ public record ReplicaAccess(
         height ->
             height <= ledger.getFinalizedState().height()
                 && ledger.findPackedBatch(height).isEmpty(),
+        (epochNumber, selection) -> ledger.readBallots(epochNumber, selection, 0),
         () -> Namespaces.read(store).backfill() != 0,
         castBallots,
         hasChoice,

@@ -4,8 +4,11 @@ import com.google.common.collect.Iterables;
 import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.SignerBallots;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.node.policy.QuestionFile.Row;
 import java.nio.file.Path;
@@ -42,6 +45,7 @@ final class StoredQuestions {
 
   private static final long ROUND_INTERVAL_MS = 5_000;
 
+  private final String nodeId;
   private final PolicyThread thread;
   private final ReplicaAccess replica;
   private final DeferredBallots deferred;
@@ -66,11 +70,13 @@ final class StoredQuestions {
   private record CachedBlock(long height, List<SignedProposal> proposals) {}
 
   StoredQuestions(
+      String nodeId,
       PolicyThread thread,
       ReplicaAccess replica,
       DeferredBallots deferred,
       DecidedProposals decidedProposals,
       Path dataDirectory) {
+    this.nodeId = nodeId;
     this.thread = thread;
     this.replica = replica;
     this.deferred = deferred;
@@ -208,7 +214,7 @@ final class StoredQuestions {
                 row.height(),
                 row.openedMs(),
                 row.openingEpoch());
-        restorePositions(row, batch, 0, new BitSet());
+        restorePositions(row, batch, findUnrecordedPositions(row), new BitSet());
         return;
       }
     }
@@ -217,22 +223,40 @@ final class StoredQuestions {
     }
   }
 
+  /**
+   * Omits the positions on which a block of the current epoch holds this node's ballot. One read
+   * covers the batch, so a usual start checks no single position.
+   */
+  private BitSet findUnrecordedPositions(Row row) {
+    BitSet positions = (BitSet) row.positions().clone();
+    Epoch epoch = replica.finalizedState().get().epoch();
+    int nodeIndex = epoch.snapshot().indexOf(nodeId);
+    if (nodeIndex >= 0) {
+      var selection = new SignerBallots(row.openingHash(), nodeIndex, row.positions());
+      for (var claim : replica.readBallots().apply(epoch.number(), selection).claims()) {
+        positions.andNot(SparseChoices.of(claim.sheet().choices()).listPositions());
+      }
+    }
+    return positions;
+  }
+
   /** Checks one position per task, because each check reads the ballots of the batch. */
   private void restorePositions(
-      Row row, AwaitingBatch batch, int fromPosition, BitSet blankPositions) {
-    int position = row.positions().nextSetBit(fromPosition);
+      Row row, AwaitingBatch batch, BitSet remainingPositions, BitSet blankPositions) {
+    int position = remainingPositions.nextSetBit(0);
     if (position < 0) {
       deferred.addDecidedBatch(batch, blankPositions);
       inheritedRows.remove(row);
       thread.execute(this::restoreNextRow);
       return;
     }
+    remainingPositions.clear(position);
     try {
       // A row of the block log can name a block that never became final.
       if (readProposals(row.height()).size() == row.batchSize()) {
         blankPositions.set(position, restoreChoice(batch, position));
       }
-      thread.execute(() -> restorePositions(row, batch, position + 1, blankPositions));
+      thread.execute(() -> restorePositions(row, batch, remainingPositions, blankPositions));
     } catch (HistoryUnavailableException | CompletionException e) {
       LOG.debug("Cannot check the ballots on block {} yet: {}", row.height(), e.getMessage());
       thread.execute(this::restoreNextRow);

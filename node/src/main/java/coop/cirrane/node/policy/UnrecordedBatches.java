@@ -23,14 +23,12 @@ import java.util.stream.Stream;
 final class UnrecordedBatches {
   private final SigningHistory history;
   private final long storedHeight;
-  private final boolean wasBackfilling;
   private final boolean importsCheckpoint;
 
   UnrecordedBatches(ReplicaAccess replica, SigningHistory history, boolean importsCheckpoint) {
     this.history = history;
     this.importsCheckpoint = importsCheckpoint;
     storedHeight = replica.finalizedState().get().height();
-    wasBackfilling = replica.isBackfilling().getAsBoolean();
   }
 
   List<Row> listRows(LedgerState state, List<BlockHeader> unfinalizedHeaders, String nodeId) {
@@ -52,22 +50,13 @@ final class UnrecordedBatches {
         .toList();
   }
 
-  /**
-   * Requires a batch that the stored state lacked. If an earlier process saw it close, its yes
-   * choices are left out: they are nearly always recorded, and each check reads the batch's
-   * ballots.
-   */
+  /** Requires a batch that the stored state lacked, so any position can be unrecorded. */
   Optional<Row> findRow(BlockHeader header) {
     boolean isLater = header.height() > storedHeight;
     if (!isJournaled(header) || (isLater && !importsCheckpoint)) {
       return Optional.empty();
     }
-    ChoiceVector signed = history.getBindingChoices(header.computeHash(), header.batchSize());
-    return Optional.of(
-            createRow(
-                header,
-                position -> isLater || wasBackfilling || signed.get(position) != Choice.YES))
-        .filter(row -> !row.positions().isEmpty());
+    return Optional.of(createRow(header, _ -> true)).filter(row -> !row.positions().isEmpty());
   }
 
   /** Excludes a batch on which a lost journal may have held other choices. */

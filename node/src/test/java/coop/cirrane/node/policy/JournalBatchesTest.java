@@ -99,6 +99,28 @@ class JournalBatchesTest {
   }
 
   @Test
+  void aCrashJustAfterABatchHasClosedLosesNoUnrecordedYes() throws IOException {
+    var _ = passBatch(TestNetwork.parseChoices("y-y"));
+    closeBatches();
+    fixture.restart();
+    fixture.reload(ABSTAIN_POLICY);
+
+    assertEquals(List.of(Choice.YES, Choice.ABSTAIN, Choice.BLANK), listBallots());
+  }
+
+  @Test
+  void aStartReadsNoDecisionOnWhichTheEpochHoldsItsBallot() throws IOException {
+    PackedBatch batch = passBatch(TestNetwork.parseChoices("yyy"));
+    fixture.chain.vote(batch.openingHash(), "-yy", 0);
+    closeBatches();
+    fixture.restart();
+    fixture.reload(ABSTAIN_POLICY);
+
+    assertEquals(List.of(Choice.YES, Choice.BLANK, Choice.BLANK), listBallots());
+    assertEquals(1, fixture.decisionReadCount);
+  }
+
+  @Test
   void anUnrecordedYesOfAnEarlierEpochIsCastIfItsBatchClosesDuringTheReplay() throws IOException {
     ChoiceVector signed = TestNetwork.parseChoices("y-y");
     PackedBatch batch = passBatch(signed);

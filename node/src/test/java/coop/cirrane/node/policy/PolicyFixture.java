@@ -77,6 +77,7 @@ final class PolicyFixture implements AutoCloseable {
   Runnable beforeEngineStart = () -> {};
   int blockReadCount;
   int proposalReadCount;
+  int decisionReadCount;
   boolean isHistoryMissing;
   boolean areDecisionsUnavailable;
   boolean hasCurrentKeys = true;
@@ -162,6 +163,7 @@ final class PolicyFixture implements AutoCloseable {
                         ? Optional.empty()
                         : real.findOpeningHeader().apply(openingHash),
                 real.isBatchClosed(),
+                real.readBallots(),
                 () -> isHistoryMissing,
                 real.castBallots(),
                 real.hasChoice(),
@@ -170,6 +172,7 @@ final class PolicyFixture implements AutoCloseable {
                 real.hasCurrentKeys(),
                 real.onFailure()),
             id -> {
+              decisionReadCount++;
               if (areDecisionsUnavailable) {
                 throw new HistoryUnavailableException("no outcome of proposal " + id);
               }
