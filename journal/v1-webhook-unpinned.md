@@ -4,9 +4,13 @@ Found by an independent model-run test of answers. Under a version 1 policy, a 5
 
 **Cause.** Without `reads_current_value`, the webhook saw the value, and its yes needed no version.
 
-**Fix.** That yes needs `expected_version` if the key has a value. Two concurrent first values of a key are still not pinned.
+**Fix.** That yes needs `expected_version` if the key has a value. A model's reading found that a proposal on an unset key could still name a later version, and pass against a value
+that the webhook never saw. It now goes to the operator.
 
-**Test.** Seen failing without the fix: `WebhookTest.yesThatSawTheCurrentValueNeedsItsVersion`.
+**Test.** Seen failing without the fix: `yesThatSawTheCurrentValueNeedsItsVersion` and `aVersion1WebhookDoesNotJudgeALaterVersionOfAnUnsetKey` in `WebhookTest`.
 
 **Cost.** Such proposals go to the operator until the file declares `reads_current_value: false`. The earlier case of large response headers sets one key twice
 under such a file, and passes only with that line.
+
+**Still open.** Two concurrent first values of a key need no version (`knownIssueAVersion1WebhookApprovesTwoFirstValuesOfAKey`). Requiring one would leave every new key without
+`expected_version` to the operator, under a released file that has not changed. `reads_current_value: true` or `version: 2` closes it.

@@ -37,6 +37,12 @@ final class PendingAnswers {
   /** The unanswered items, in the order of their latest requests. */
   private final SequencedMap<Digest, Item> itemsById = new LinkedHashMap<>();
 
+  /**
+   * The answers that have completed no question, oldest first: those to some changes of a proposal,
+   * and those that precede this object's request. The webhook need not give an answer twice.
+   */
+  private final SequencedMap<Digest, Action> unusedAnswers = new LinkedHashMap<>();
+
   /** The questions that a response has left unanswered, until they are repeated. */
   private final Queue<WebhookQuestion> polledQuestions = new ArrayDeque<>();
 
@@ -55,7 +61,12 @@ final class PendingAnswers {
     index.setState(question.batch, question.position, State.ANSWER);
     question.batch.unpromisedPositions.clear(question.position);
     for (Item item = question.firstItem; item != null; item = item.next()) {
-      itemsById.putLast(item.id(), item);
+      Action action = unusedAnswers.get(item.id());
+      if (action == null) {
+        itemsById.putLast(item.id(), item);
+      } else {
+        question.addAnswer(item, action);
+      }
     }
     finishIfAnswered(question);
   }
@@ -66,11 +77,20 @@ final class PendingAnswers {
       item.question().addAnswer(item, action);
       finishIfAnswered(item.question());
     }
+    if (item == null || item.question().unansweredCount > 0) {
+      unusedAnswers.putIfAbsent(itemId, action);
+      if (unusedAnswers.size() > MAX_ITEM_COUNT) {
+        unusedAnswers.pollFirstEntry();
+      }
+    }
   }
 
   private void finishIfAnswered(WebhookQuestion question) {
     if (question.unansweredCount > 0 || !question.isAwaitingAnswer()) {
       return;
+    }
+    for (Item item = question.firstItem; item != null; item = item.next()) {
+      unusedAnswers.remove(item.id());
     }
     Choice choice = question.verdict.action().toChoice();
     if (choice == Choice.BLANK) {

@@ -366,6 +366,44 @@ class WebhookTest {
     assertEquals(Choice.NO, fixture.getBallot(proposal));
   }
 
+  @ParameterizedTest
+  @CsvSource({"yes, YES", "no, NO"})
+  void anAnswerToOneOfSeveralChangesSurvivesARepeat(String firstVote, Choice expected)
+      throws Exception {
+    SignedProposal proposal = fixture.commitProposal(change("fast", 0), change("slow", 0));
+    Request request = takeRequest();
+    answerAll(request, "later");
+    respond(takePoll(), 200, Map.of(request.listIds().getFirst(), firstVote));
+    fixture.advanceTime(100);
+    Request poll = takePoll();
+    fixture.advanceTime(5_000);
+    respond(takeRequest(), 200, Map.of());
+    respond(poll, 200, Map.of(request.listIds().getLast(), "yes"));
+    assertEquals(expected, fixture.getBallot(proposal));
+  }
+
+  @Test
+  void aPromisedAnswerIsKeptUntilAReloadedPolicyRepeatsItsQuestion() throws Exception {
+    List<SignedProposal> proposals = fixture.createProposals(1_001);
+    fixture.commitBatch(proposals);
+    for (Request request : List.of(takeRequest(), takeRequest())) {
+      answerAll(request, "later");
+    }
+    takePoll();
+    fixture.reload(createPolicy("timeout_ms: 59000, max_requests_in_flight: 1"));
+    Request firstRepeat = takeRequest();
+    SignedProposal last = proposals.getLast();
+    assertFalse(firstRepeat.listIds().contains(last.id().toHex()));
+    respond(firstRepeat, 200, Map.of());
+    respond(takePoll(), 200, Map.of(last.id().toHex(), "no"));
+    fixture.advanceTime(10);
+    for (int count = 0; count < 3 && fixture.getBallot(last) == Choice.BLANK; count++) {
+      fixture.advanceTime(500);
+      respond(takeRequest(), 200, Map.of());
+    }
+    assertEquals(Choice.NO, fixture.getBallot(last));
+  }
+
   @Test
   void aPromiseStandsIfItsResponseWasLost() throws Exception {
     fixture.advanceTime(31_000);
@@ -474,6 +512,28 @@ class WebhookTest {
       assertTrue(
           fixture.listAwaiting().getFirst().path("reason").asText().contains("expected_version"));
     }
+  }
+
+  @Test
+  void aVersion1WebhookDoesNotJudgeALaterVersionOfAnUnsetKey() {
+    fixture.commitProposal(change("unset", 1));
+    assertEquals(0, fixture.engine.countWebhookRequests());
+    assertTrue(
+        fixture.listAwaiting().getFirst().path("reason").asText().contains("expected_version"));
+  }
+
+  @Test
+  void knownIssueAVersion1WebhookApprovesTwoFirstValuesOfAKey() throws Exception {
+    List<SignedProposal> proposals =
+        List.of(fixture.createProposal(0, "100"), fixture.createProposal(0, "1000"));
+    fixture.commitBatch(proposals);
+    Request request = takeRequest();
+    assertEquals(List.of("null", "null"), request.body().findValuesAsText("current_value"));
+    answerAll(request, "yes");
+    assertEquals(
+        List.of(Choice.YES, Choice.YES),
+        Lists.transform(proposals, fixture::getBallot),
+        "once this bug is fixed, expect no yes without expected_version");
   }
 
   @ParameterizedTest

@@ -182,7 +182,7 @@ public final class RuleSet {
         switch (webhook.orElseThrow().currentValueUse()) {
           case NEVER -> false;
           case ALWAYS -> true;
-          case UNDECLARED -> input.findCurrent().isPresent();
+          case UNDECLARED -> input.findCurrent().isPresent() || input.getExpectedVersion() > 0;
         };
     return needsVersion
         ? checkCurrentIsPinned(
