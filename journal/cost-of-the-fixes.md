@@ -32,4 +32,20 @@ A second series compared `2ccc73b2` with `a0e83548` in the same way, and no run 
 
 Every receipt verified. The differences are within the spread of the runs, so this series does not confirm the 11%.
 
-The highest rate and 600 nodes were not measured.
+A third series compared `2ccc73b2` with `02c77369`, which syncs twice per journal write and copies the last page of each log.
+After the run above, each cluster was offered 12,000, 24,000 and 36,000 proposals per second (`--duration 10s --warmup 3s --timeout 20s`, seeds 8 to 10).
+Each cell is the median of three runs, with their range.
+
+| Offered per second | Figure | `2ccc73b2` | `02c77369` |
+| --- | --- | --- | --- |
+| 3,000 | p50, ms | 62.7 (61.8 to 63.1) | 64.0 (63.7 to 68.9) |
+| 3,000 | p99, ms | 80.0 (78.6 to 80.3) | 82.0 (81.1 to 88.7) |
+| 3,000 | Cores of the median node | 0.66 (0.64 to 0.67) | 0.75 (0.72 to 0.82) |
+| 12,000 | p99, ms | 137 (127 to 206) | 130 (130 to 151) |
+| 24,000 | Decisions per second | 21,905 (19,771 to 21,989) | 21,712 (21,683 to 22,162) |
+| 36,000 | Decisions per second | 23,632 (19,835 to 24,961) | 23,167 (22,566 to 24,637) |
+
+At 3,000 per second the fixes cost about 2 ms and 14% more processor time, both outside the spread. The highest rate is within it.
+Every receipt verified up to 12,000 per second. The two higher rates overload both commits: up to 7% and 19% of the requests got no receipt within the timeout.
+
+600 nodes were not measured, and neither was a disk with slower syncs, where the second sync costs more.
