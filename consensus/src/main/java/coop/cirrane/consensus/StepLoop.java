@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.consensus.evidence.ChainConflicts;
 import coop.cirrane.consensus.evidence.ChoiceSearches;
 import coop.cirrane.consensus.evidence.ClaimExchange;
+import coop.cirrane.consensus.evidence.ClaimLimits;
 import coop.cirrane.consensus.evidence.ClaimRouter;
 import coop.cirrane.consensus.evidence.HistoryChecks;
 import coop.cirrane.consensus.host.EpochContext;
@@ -71,6 +72,7 @@ final class StepLoop {
         new ClaimExchange.Services(
             shared.retentionClock,
             shared.claimLog,
+            new ClaimLimits(),
             shared.outbox::addOwnEvidence,
             claimRouter::onCommitted,
             () -> getInstance().getUpcomingLeaderIds());

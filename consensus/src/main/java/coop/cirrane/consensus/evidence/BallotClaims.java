@@ -6,6 +6,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.consensus.evidence.ChoiceSearches.Search;
+import coop.cirrane.consensus.evidence.ClaimAccounts.Account;
 import coop.cirrane.consensus.evidence.HeldBallots.Part;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.Host;
@@ -40,6 +41,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -54,12 +56,12 @@ import java.util.stream.Stream;
  * <p>Honest nodes also sign sets that no block records. After the retention period a set therefore
  * moves to a budget of old sets, which are not forwarded and give up their oldest item.
  */
-final class BallotClaims {
+final class BallotClaims implements ClaimLimit.Store {
   /** Each budget of a signer. An honest node has far less in flight. */
   private static final long MIN_BUDGET_BYTES = 48 << 10;
 
   /** Divided by weight, for ballots that can count. */
-  private static final long SHARED_BUDGET_BYTES = 16 << 20;
+  static final long SHARED_BUDGET_BYTES = 16 << 20;
 
   /** The old sets of all signers. Each generation of the log repeats them. */
   private static final long MAX_OLD_BYTES = 4 << 20;
@@ -112,6 +114,7 @@ final class BallotClaims {
   private final OffenseReporter reporter;
   private final RetentionClock clock;
   private final ClaimLog log;
+  private final ClaimLimit limit;
   private final Function<Digest, Optional<Integer>> findBatchSize;
 
   /** When each batch left the state, within the retention period, oldest first. */
@@ -134,11 +137,13 @@ final class BallotClaims {
       OffenseReporter reporter,
       RetentionClock clock,
       ClaimLog log,
+      ClaimLimit limit,
       Function<Digest, Optional<Integer>> findBatchSize) {
     this.context = context;
     this.reporter = reporter;
     this.clock = clock;
     this.log = log;
+    this.limit = limit;
     this.findBatchSize = findBatchSize;
   }
 
@@ -182,6 +187,7 @@ final class BallotClaims {
         && !held.verify(context)) {
       return;
     }
+    limit.reserveBytes(held.byteCount);
     SignerBudgets budgets = budgetsBySigner.computeIfAbsent(signerIndex, this::createBudgets);
     boolean isConflicting =
         !budgets.conflicting.isFull()
@@ -237,9 +243,8 @@ final class BallotClaims {
 
   private SignerBudgets createBudgets(int signerIndex) {
     long share =
-        SHARED_BUDGET_BYTES
-            * context.getWeight(signerIndex)
-            / context.epoch.snapshot().totalWeight();
+        ClaimAccounts.computeWeightShare(
+            SHARED_BUDGET_BYTES, context.epoch.snapshot(), signerIndex);
     return new SignerBudgets(
         new BallotBudget(1),
         new BallotBudget(MIN_BUDGET_BYTES + share),
@@ -431,6 +436,34 @@ final class BallotClaims {
               .getFirst();
       byteCount -= oldest.byteCount;
       release(oldest);
+    }
+  }
+
+  @Override
+  public void countBytes(IntFunction<Account> getAccount) {
+    budgetsBySigner.forEach(
+        (signerIndex, budgets) ->
+            getAccount.apply(signerIndex).byteCount +=
+                budgets.streamBudgets().mapToLong(BallotBudget::getByteCount).sum());
+  }
+
+  @Override
+  public void releaseForgeries(IntFunction<Account> getAccount) {
+    for (HeldBallots held : listHeld()) {
+      Account account = getAccount.apply(held.ballots.signerIndex());
+      if (account.exceedsLimit() && releaseIfForged(held)) {
+        account.byteCount -= held.byteCount;
+      }
+    }
+  }
+
+  /** Releases the budgets in ascending order of priority, each from its newest set. */
+  @Override
+  public void releaseExcess(IntFunction<Account> getAccount) {
+    for (HeldBallots held : listHeld().reversed()) {
+      if (getAccount.apply(held.ballots.signerIndex()).tryRelease(held.byteCount)) {
+        release(held);
+      }
     }
   }
 

@@ -18,6 +18,7 @@ import coop.cirrane.core.block.Block;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.RulesVersion;
+import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.evidence.SignedClaim.OfVote;
@@ -88,6 +89,7 @@ public final class ClaimExchange {
   public record Services(
       RetentionClock clock,
       ClaimLog log,
+      ClaimLimits limits,
       Consumer<Evidence> onEvidence,
       Consumer<ExecutedBlock> onCommitted,
       Supplier<List<String>> getAggregatorIds) {}
@@ -124,13 +126,16 @@ public final class ClaimExchange {
     this.services = services;
     this.findPendingBlock = findPendingBlock;
     OffenseReporter reporter = new OffenseReporter(context.getEpochNumber(), services.onEvidence);
-    detector = new EquivocationDetector(context, services.clock, reporter, services.log);
+    ClaimLimits limits = services.limits;
+    detector =
+        new EquivocationDetector(context, services.clock, reporter, services.log, limits.votes);
     ballotClaims =
         new BallotClaims(
             context,
             reporter,
             services.clock,
             services.log,
+            limits.ballots,
             openingHash ->
                 Optional.ofNullable(this.findPendingBlock.apply(openingHash))
                     .map(pending -> pending.header().batchSize())
@@ -141,11 +146,23 @@ public final class ClaimExchange {
                                 .getFinalizedState()
                                 .findBatch(openingHash)
                                 .map(Batch::size)));
-    earlyVotes = new EarlyVotes(context, services.clock, reporter, detector);
-    lateRecords = new LateRecordClaims(context, services.log);
+    earlyVotes = new EarlyVotes(context, services.clock, reporter, detector, limits.votes);
+    lateRecords = new LateRecordClaims(context, services.log, limits.lateRecords);
     recentSets = new RecentSets(context, ballotClaims);
     lateCountsBySender = new int[context.getNodeCount()];
     checkedCountsBySender = new int[context.getNodeCount()];
+
+    Snapshot snapshot = context.epoch.snapshot();
+    limits.votes.addStore(snapshot, new VoteQueueStore(uncheckedVotesBySender));
+    limits.votes.addStore(snapshot, earlyVotes.asStore());
+    limits.votes.addStore(snapshot, detector.asStore());
+    limits.ballots.addStore(snapshot, ballotClaims);
+    limits.lateRecords.addStore(snapshot, lateRecords);
+  }
+
+  /** Removes this epoch's claims from the total limits. Nothing may use the exchange afterwards. */
+  void close() {
+    services.limits.removeEpoch(context.getEpochNumber());
   }
 
   /** Takes back the claims that earlier processes of this node held in this epoch. */
@@ -444,6 +461,7 @@ public final class ClaimExchange {
       return checkForwardedVote(senderIndex, vote, false);
     }
     if (isAggregator && !isNullify) {
+      services.limits.votes.reserveBytes(VoteQueueStore.VOTE_BYTES);
       Deque<OfVote> votes =
           uncheckedVotesBySender.computeIfAbsent(senderIndex, _ -> new ArrayDeque<>());
       if (votes.size() < MAX_UNCHECKED_VOTES_PER_SENDER) {

@@ -12,9 +12,7 @@ import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.ledger.BallotChecks;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -34,11 +32,6 @@ import java.util.stream.Stream;
 public final class ClaimLog {
   private static final int FORMAT_VERSION = 1;
   private static final long CHECKPOINT_INTERVAL_MS = 2_000;
-
-  /** A generation has no size limit, since processes that each run only briefly never end one. */
-  private static final long MAX_LOADED_BYTES = 64 << 20;
-
-  private record LoadedChunk(List<ClaimRecord> claims, int byteCount) {}
 
   private final ReplicaContext replica;
   private final RetentionClock clock;
@@ -73,47 +66,42 @@ public final class ClaimLog {
     hasPendingClaims = !storedArrivals.isEmpty();
   }
 
-  /**
-   * Loads all arrivals, evidence and cursors, and the newest {@link #MAX_LOADED_BYTES} of the rest.
-   */
   private void loadChunks() {
-    Deque<LoadedChunk> chunks = new ArrayDeque<>();
-    long loadedByteCount = 0;
-    long totalByteCount = 0;
+    LoadedClaims claims = new LoadedClaims(replica);
     for (byte[] chunk : replica.host().takeStoredClaims()) {
-      List<ClaimRecord> claims = new ArrayList<>();
       try {
         ByteReader.decode(chunk, ClaimLog::readRecords)
             .forEach(record -> addStoredRecord(record, claims));
       } catch (DecodingException e) {
         reportSkippedClaims(e);
       }
-      if (!claims.isEmpty()) {
-        chunks.add(new LoadedChunk(claims, chunk.length));
-        loadedByteCount += chunk.length;
-        totalByteCount += chunk.length;
-      }
-      while (loadedByteCount > MAX_LOADED_BYTES) {
-        loadedByteCount -= chunks.remove().byteCount;
-      }
     }
-    chunks.forEach(chunk -> chunk.claims.forEach(claim -> storedRecords.put(claim.epoch(), claim)));
-    if (totalByteCount > loadedByteCount) {
-      replica
-          .listener()
-          .onEvent(
-              "skipping the oldest "
-                  + (totalByteCount - loadedByteCount)
-                  + " bytes of stored claims");
+    claims.drainRecords(
+        record -> {
+          if (record instanceof ClaimRecord.Arrival arrival) {
+            storedArrivals.add(arrival);
+          } else {
+            storedRecords.put(record.epoch(), record);
+          }
+        });
+  }
+
+  private void addStoredRecord(ClaimRecord record, LoadedClaims claims) {
+    switch (record) {
+      // Only late records are also in the generations, which arrivalQuota does not limit.
+      case ClaimRecord.Arrival arrival when !isLateRecord(arrival) -> storedArrivals.add(arrival);
+      case ClaimRecord.Offense offense -> storedEvidence.add(offense.evidence());
+      case ClaimRecord.ChainCursor cursor -> chainCursors.put(cursor.kind(), cursor);
+      default -> claims.addRecord(record);
     }
   }
 
-  private void addStoredRecord(ClaimRecord record, List<ClaimRecord> claims) {
-    switch (record) {
-      case ClaimRecord.Arrival arrival -> storedArrivals.add(arrival);
-      case ClaimRecord.Offense offense -> storedEvidence.add(offense.evidence());
-      case ClaimRecord.ChainCursor cursor -> chainCursors.put(cursor.kind(), cursor);
-      default -> claims.add(record);
+  private static boolean isLateRecord(ClaimRecord.Arrival arrival) {
+    try {
+      return arrival.decodeMessage() instanceof Message.LateVote;
+    } catch (DecodingException e) {
+      // drainStoredArrivals reports it.
+      return false;
     }
   }
 

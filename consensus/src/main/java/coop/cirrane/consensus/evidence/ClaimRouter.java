@@ -136,7 +136,7 @@ public final class ClaimRouter {
         exchange.context.getEpochNumber(), new ClosedEpoch(exchange, clock.getTimeMs()));
     NavigableMap<Long, ClosedEpoch> oldEpochs = getOldEpochs();
     if (oldEpochs.size() > MAX_OLD_EPOCH_COUNT) {
-      oldEpochs.remove(
+      removeClosedEpoch(
           oldEpochs.keySet().stream()
               .filter(
                   epochNumber ->
@@ -144,6 +144,10 @@ public final class ClaimRouter {
               .findFirst()
               .orElse(oldEpochs.firstKey()));
     }
+  }
+
+  private void removeClosedEpoch(long epochNumber) {
+    requireNonNull(closedEpochs.remove(epochNumber)).exchange.close();
   }
 
   private NavigableMap<Long, ClosedEpoch> getOldEpochs() {
@@ -169,11 +173,11 @@ public final class ClaimRouter {
                 claim.arrival.epoch() > getEpochNumber() + 1
                     && clock.hasExpired(Math.max(claim.retentionStartMs, lastReplayMs)),
             Integer.MAX_VALUE);
-    getOldEpochs()
-        .values()
-        .removeIf(
-            closed ->
-                clock.hasExpired(closed.retentionStartMs) && !closed.exchange.hasRecentBallots());
+    for (ClosedEpoch closed : List.copyOf(getOldEpochs().values())) {
+      if (clock.hasExpired(closed.retentionStartMs) && !closed.exchange.hasRecentBallots()) {
+        removeClosedEpoch(closed.exchange.context.getEpochNumber());
+      }
+    }
     closedEpochs.values().forEach(closed -> closed.exchange.runMaintenance(false));
     if (!getCurrentExchange().context.isReplaying()) {
       searches.runMaintenance(streamExchanges().toList());

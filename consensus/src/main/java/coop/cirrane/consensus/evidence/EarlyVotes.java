@@ -48,21 +48,29 @@ final class EarlyVotes {
   private final RetentionClock clock;
   private final OffenseReporter reporter;
   private final EquivocationDetector detector;
+  private final ClaimLimit limit;
   private final Map<Integer, Deque<EarlyVote>> votesBySender = new LinkedHashMap<>();
 
   EarlyVotes(
       EpochContext context,
       RetentionClock clock,
       OffenseReporter reporter,
-      EquivocationDetector detector) {
+      EquivocationDetector detector,
+      ClaimLimit limit) {
     this.context = context;
     this.clock = clock;
     this.reporter = reporter;
     this.detector = detector;
+    this.limit = limit;
+  }
+
+  ClaimLimit.Store asStore() {
+    return new VoteQueueStore(votesBySender);
   }
 
   /** A lagging collector gets thousands of direct votes, so those meet only their sender's. */
   void addVote(EarlyVote early) {
+    limit.reserveBytes(VoteQueueStore.VOTE_BYTES);
     Deque<EarlyVote> votes =
         votesBySender.computeIfAbsent(early.senderIndex, _ -> new ArrayDeque<>());
     List<EarlyVote> rivals =

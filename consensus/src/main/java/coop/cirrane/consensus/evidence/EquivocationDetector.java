@@ -3,6 +3,7 @@ package coop.cirrane.consensus.evidence;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import coop.cirrane.consensus.evidence.ClaimAccounts.Account;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
@@ -18,6 +19,7 @@ import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.crypto.SignatureScheme;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -52,6 +55,14 @@ public final class EquivocationDetector {
 
   private static final int MAX_OLD_VOTE_COUNT_IF_CLOSED = 1_024;
 
+  /** The heap use of an empty window, and of an unconfirmed vote without its signature. */
+  private static final int WINDOW_BYTES = 768;
+
+  private static final int UNCONFIRMED_VOTE_BYTES = 192;
+
+  /** The charge for a vote that is alone in its window. */
+  private static final int MAX_VOTE_BYTES = 1_280;
+
   /** Names a held vote, with the time at which it was last passed on. */
   static final class HeldVote {
     final int signerIndex;
@@ -71,7 +82,7 @@ public final class EquivocationDetector {
     Map<Integer, SignerVotes> votesBySigner = new LinkedHashMap<>();
 
     /** The statements of the held votes, each mapped to the instance that its votes share. */
-    final Map<Statement, Statement> votedStatements = new HashMap<>();
+    Map<Statement, Statement> votedStatements = new HashMap<>();
 
     /** The held votes that are not known to name a committed block. */
     List<HeldVote> unconfirmedVotes = new ArrayList<>();
@@ -79,6 +90,9 @@ public final class EquivocationDetector {
     final Map<Statement, OfVote> certificates = new LinkedHashMap<>();
     final Map<Long, Set<Digest>> proposalsByView = new HashMap<>();
     final Map<Long, Digest> committedHashesByView = new HashMap<>();
+
+    /** The signers whose votes the total limit has released. New ones would fill the log. */
+    final BitSet releasedSigners = new BitSet();
 
     /** The highest view with a finalization or a committed block. */
     long lastFinalView = Views.BASE_VIEW;
@@ -103,20 +117,85 @@ public final class EquivocationDetector {
     }
   }
 
+  /** Releases all votes of a signer in a window, from the oldest window on. */
+  private final class VoteStore implements ClaimLimit.Store {
+    @Override
+    public void countBytes(IntFunction<Account> getAccount) {
+      for (WindowClaims window : windows.values()) {
+        countBytesBySigner(window)
+            .forEach((signer, byteCount) -> getAccount.apply(signer).byteCount += byteCount);
+      }
+    }
+
+    private static Map<Integer, Integer> countBytesBySigner(WindowClaims window) {
+      Map<Integer, Integer> byteCounts = new HashMap<>();
+      window.votesBySigner.forEach(
+          (signerIndex, votes) ->
+              byteCounts.put(
+                  signerIndex, votes.getByteCount() + WINDOW_BYTES / window.votesBySigner.size()));
+      window.unconfirmedVotes.forEach(
+          held -> byteCounts.merge(held.signerIndex, UNCONFIRMED_VOTE_BYTES, Integer::sum));
+      return byteCounts;
+    }
+
+    @Override
+    public void releaseExcess(IntFunction<Account> getAccount) {
+      for (WindowClaims window : windows.values()) {
+        Map<Integer, Integer> byteCounts = countBytesBySigner(window);
+        byteCounts.forEach(
+            (signerIndex, byteCount) -> {
+              if (getAccount.apply(signerIndex).tryRelease(byteCount)) {
+                window.votesBySigner.remove(signerIndex);
+                window.releasedSigners.set(signerIndex);
+              }
+            });
+        if (window.votesBySigner.size() < byteCounts.size()) {
+          rebuildIndexes(window);
+        }
+      }
+      windows
+          .headMap(firstActiveWindow)
+          .values()
+          .removeIf(window -> window.votesBySigner.isEmpty() && !window.knowsChain());
+    }
+
+    /** Creates new collections, since a removal frees no capacity. */
+    private static void rebuildIndexes(WindowClaims window) {
+      window.unconfirmedVotes.removeIf(held -> window.releasedSigners.get(held.signerIndex));
+      window.unconfirmedVotes = new ArrayList<>(window.unconfirmedVotes);
+      window.votesBySigner = new LinkedHashMap<>(window.votesBySigner);
+      window.votedStatements = new HashMap<>();
+      window.votesBySigner.values().stream()
+          .flatMap(SignerVotes::streamStatements)
+          .forEach(statement -> window.votedStatements.put(statement, statement));
+    }
+  }
+
   private final EpochContext context;
   private final RetentionClock clock;
   private final OffenseReporter reporter;
   private final ClaimLog log;
+  private final ClaimLimit limit;
   private final NavigableMap<Long, WindowClaims> windows = new TreeMap<>();
 
   private long boundaryView = Views.MAX_VIEW;
+  private long firstActiveWindow;
 
   EquivocationDetector(
-      EpochContext context, RetentionClock clock, OffenseReporter reporter, ClaimLog log) {
+      EpochContext context,
+      RetentionClock clock,
+      OffenseReporter reporter,
+      ClaimLog log,
+      ClaimLimit limit) {
     this.context = context;
     this.clock = clock;
     this.reporter = reporter;
     this.log = log;
+    this.limit = limit;
+  }
+
+  ClaimLimit.Store asStore() {
+    return new VoteStore();
   }
 
   /** Holds a vote that its signer sent, or a verified one. Returns whether it is new. */
@@ -162,10 +241,15 @@ public final class EquivocationDetector {
   @CanIgnoreReturnValue
   boolean holdVote(int signerIndex, OfVote vote) {
     Statement statement = vote.statement();
+    limit.reserveBytes(MAX_VOTE_BYTES);
     // A vote does not extend the retention, or a faulty node could keep every window in memory.
     WindowClaims window = windows.get(statement.window());
     if (window == null) {
       window = getWindow(statement.window());
+    }
+    if (window.releasedSigners.get(signerIndex)) {
+      listConflictingClaims(signerIndex, statement).forEach(other -> reportConflict(other, vote));
+      return false;
     }
     SignerVotes held =
         window.votesBySigner.computeIfAbsent(
@@ -435,10 +519,11 @@ public final class EquivocationDetector {
   public void prune(long currentWindow) {
     int maxCount = context.isOpen() ? MAX_OLD_VOTE_COUNT : MAX_OLD_VOTE_COUNT_IF_CLOSED;
     int maxCountPerSigner = Math.ceilDiv(maxCount, context.getNodeCount());
+    firstActiveWindow = currentWindow - 1;
     int claimCount = 0;
     int[] voteCounts = new int[context.getNodeCount()];
     Collection<WindowClaims> ended =
-        (context.isOpen() ? windows.headMap(currentWindow - 1, false) : windows)
+        (context.isOpen() ? windows.headMap(firstActiveWindow, false) : windows)
             .descendingMap()
             .values();
     for (WindowClaims window : ended) {

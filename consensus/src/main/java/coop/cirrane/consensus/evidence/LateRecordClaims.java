@@ -3,6 +3,7 @@ package coop.cirrane.consensus.evidence;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import coop.cirrane.consensus.evidence.ChoiceSearches.Search;
+import coop.cirrane.consensus.evidence.ClaimAccounts.Account;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.Message;
@@ -10,6 +11,7 @@ import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.ledger.UnrecordedChoices;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Holds the late records that this node has received, until the chain has their choices or their
  * signer's later ones displace them.
  */
-final class LateRecordClaims {
+final class LateRecordClaims implements ClaimLimit.Store {
   /** Two of the largest records. An honest node has one in flight. */
   private static final int MAX_BYTES_PER_SIGNER = 18 << 10;
 
@@ -48,12 +50,14 @@ final class LateRecordClaims {
 
   private final EpochContext context;
   private final ClaimLog log;
+  private final ClaimLimit limit;
   private final ListMultimap<Integer, HeldRecord> recordsBySigner =
       MultimapBuilder.linkedHashKeys().arrayListValues(1).build();
 
-  LateRecordClaims(EpochContext context, ClaimLog log) {
+  LateRecordClaims(EpochContext context, ClaimLog log, ClaimLimit limit) {
     this.context = context;
     this.log = log;
+    this.limit = limit;
   }
 
   /** Verifies a record that another node sends, so that only its signer can fill its budget. */
@@ -79,8 +83,23 @@ final class LateRecordClaims {
               .findFirst()
               .orElse(records.getLast()));
     }
-    records.add(added);
+    limit.reserveBytes(added.getByteCount());
+    recordsBySigner.put(signerIndex, added);
     log.addArrival(added.arrival);
+  }
+
+  @Override
+  public void countBytes(IntFunction<Account> getAccount) {
+    for (HeldRecord held : recordsBySigner.values()) {
+      getAccount.apply(held.signerIndex).byteCount += held.getByteCount();
+    }
+  }
+
+  @Override
+  public void releaseExcess(IntFunction<Account> getAccount) {
+    recordsBySigner
+        .values()
+        .removeIf(held -> getAccount.apply(held.signerIndex).tryRelease(held.getByteCount()));
   }
 
   private ClaimRecord.Arrival toArrival(LateBallots record) {

@@ -23,6 +23,8 @@ final class SignerVotes {
   /** A slot holds the length of a signature, which identifies its type, and then its bytes. */
   private static final int SLOT_BYTES = 1 + BlsSignature.UNCOMPRESSED_LENGTH;
 
+  private static final int OVERHEAD_BYTES = 192;
+
   private final EpochContext context;
   private final int signerIndex;
   private final List<Statement> statements = new ArrayList<>();
@@ -38,8 +40,17 @@ final class SignerVotes {
     return index < 0 ? Optional.empty() : Optional.of(getVote(index));
   }
 
+  /** Returns the heap use, without the statements. */
+  int getByteCount() {
+    return OVERHEAD_BYTES + slots.length + Integer.BYTES * statements.size();
+  }
+
   int countVotes() {
     return statements.size();
+  }
+
+  Stream<Statement> streamStatements() {
+    return statements.stream();
   }
 
   Stream<OfVote> streamVotes() {

@@ -2,6 +2,7 @@ package coop.cirrane.consensus.ballot;
 
 import com.google.common.reflect.Reflection;
 import coop.cirrane.consensus.evidence.ClaimExchange;
+import coop.cirrane.consensus.evidence.ClaimLimits;
 import coop.cirrane.consensus.evidence.ClaimLog;
 import coop.cirrane.consensus.evidence.RetentionClock;
 import coop.cirrane.consensus.host.EpochContext;
@@ -64,7 +65,12 @@ final class LeaderFixture {
             new CertificateStore(-1),
             _ -> null,
             new ClaimExchange.Services(
-                clock, new ClaimLog(replica, clock, Stream::empty), _ -> {}, _ -> {}, List::of));
+                clock,
+                new ClaimLog(replica, clock, Stream::empty),
+                new ClaimLimits(),
+                _ -> {},
+                _ -> {},
+                List::of));
   }
 
   /** Returns whether the pool's ballots need the block. */

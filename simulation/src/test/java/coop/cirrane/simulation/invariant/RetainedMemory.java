@@ -14,6 +14,7 @@ import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -103,6 +104,7 @@ public record RetainedMemory(long byteCount, long objectCount) {
       case byte[] bytes -> {
         return bytes.length;
       }
+      case ByteBuffer buffer when buffer.hasArray() -> pending.add(buffer.array());
       case String text -> {
         return text.length();
       }
