@@ -43,6 +43,13 @@ public interface Ledger {
    */
   ExecutedBlock execute(LedgerState parent, Block block) throws InvalidBlockException;
 
+  /**
+   * Like {@link #execute}, but returns empty, before it decides any proposal, if the withdrawals of
+   * {@code block} expire more batches than those of an honest leader. The block can still be valid.
+   */
+  Optional<ExecutedBlock> executeWithinExpiryLimit(LedgerState parent, Block block)
+      throws InvalidBlockException;
+
   /** Returns whether all signatures in the body of {@code block} are valid. Thread-safe. */
   boolean verifySignatures(Epoch epoch, Block block);
 

@@ -7,10 +7,15 @@ import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.ledger.checkpoint.HistoryBackfill;
 import coop.cirrane.ledger.execution.StateMachine;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -93,6 +98,30 @@ public final class TestChain {
 
   public BlockBuilder startBlock(LedgerState parent) {
     return ledger.startBlock(parent, parent.view() + 1, leaderIndex, timeMs);
+  }
+
+  /** Makes {@code builder} accept all that a valid block may hold, as a faulty leader can. */
+  public static void liftLeaderLimits(BlockBuilder builder) {
+    try {
+      Field field = builder.getClass().getDeclaredField("ballots");
+      Method method = field.getType().getDeclaredMethod("liftLeaderLimits");
+      field.setAccessible(true);
+      method.setAccessible(true);
+      method.invoke(field.get(builder));
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("builder has no ballots.liftLeaderLimits()", e);
+    }
+  }
+
+  /** Opens {@code count} batches of one proposal with a deadline in 60 s, and signs withdrawals. */
+  public List<Withdrawal> openWithdrawableBatches(int count) {
+    List<Withdrawal> withdrawals = new ArrayList<>();
+    while (withdrawals.size() < count) {
+      SignedProposal signed = createProposal(ProposalType.DISPATCH_RULE, "key", "1");
+      openBatch(signed);
+      withdrawals.add(network.createWithdrawal(signed));
+    }
+    return withdrawals;
   }
 
   /** Builds a child of the finalized state and commits it with a head. */

@@ -17,18 +17,15 @@ import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
-import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -145,21 +142,60 @@ class Version3RulesTest {
             .getMessage());
   }
 
-  /** The message names only the header, so the body was admitted. */
+  /** Returns the withdrawals of {@code count} overdue batches. */
+  private List<Withdrawal> openOverdueBatches(int count) {
+    List<Withdrawal> withdrawals = chain.openWithdrawableBatches(count);
+    chain.advanceTime(60_001);
+    return withdrawals;
+  }
+
+  private boolean isWithinExpiryLimit(ExecutedBlock built) throws InvalidBlockException {
+    return chain.ledger().executeWithinExpiryLimit(chain.getState(), built.block()).isPresent();
+  }
+
+  @ParameterizedTest(name = "rulesVersion={0}, batchCount={1}")
+  @CsvSource({"3, 64, true", "3, 65, false", "2, 65, true"})
+  void aVoterAppliesTheExpiryLimitToWithdrawalsFromVersion3On(
+      int rulesVersion, int batchCount, boolean expected) throws InvalidBlockException {
+    chain = createChain(rulesVersion);
+    List<Withdrawal> withdrawals = openOverdueBatches(batchCount);
+    BlockBuilder builder = chain.startBlock(chain.getState());
+    TestChain.liftLeaderLimits(builder);
+    withdrawals.forEach(withdrawal -> assertTrue(builder.addWithdrawal(withdrawal)));
+    ExecutedBlock built = builder.build();
+
+    assertEquals(expected, isWithinExpiryLimit(built));
+    assertEquals(
+        built.entries(), chain.ledger().execute(chain.getState(), built.block()).entries());
+  }
+
+  /** A leader adds withdrawals between its ballots, and a voter admits them last. */
   @Test
-  @Tag("known-issue")
-  void knownIssueAValidBlockExceedsTheExpiryLimitThroughWithdrawals() {
-    TestChain chain = new TestChain(TestNetwork.createModelled(10, 10, 10, 10));
-    List<Withdrawal> withdrawals = new ArrayList<>();
-    for (int count = 0; count < 3 * LedgerLimits.MAX_LOADED_BATCHES_PER_BLOCK; count++) {
-      SignedProposal signed = chain.createProposal(ProposalType.DISPATCH_RULE, "key", "1");
-      chain.openBatch(signed);
-      withdrawals.add(chain.network().createWithdrawal(signed));
-    }
-    chain.advanceTime(120_000);
-    String message =
-        getRefusalMessage(chain, BlockBody.ofOtherInputs(withdrawals, List.of(), List.of()));
-    assertTrue(message.startsWith("expected "), "fixed: expect this refusal: " + message);
+  void anHonestBlockWithBallotsAndWithdrawalsIsWithinTheExpiryLimit() throws InvalidBlockException {
+    List<Withdrawal> withdrawals = openOverdueBatches(70);
+    List<Digest> hashes = chain.getState().getBatches().stream().map(Batch::openingHash).toList();
+    BlockBuilder builder = chain.startBlock(chain.getState());
+    assertTrue(builder.addBallots(hashes.getLast(), chain.signSheet(hashes.getLast(), "y", 0)));
+    assertEquals(65, withdrawals.stream().filter(builder::addWithdrawal).count());
+    assertTrue(builder.addBallotSet(chain.signSet(1, Map.of(hashes.getFirst(), "y"))));
+
+    assertTrue(isWithinExpiryLimit(builder.build()));
+  }
+
+  @Test
+  void theExpiryLimitDelaysNoWithdrawalUntilTheDeadlineHasPassed() {
+    List<Withdrawal> withdrawals = chain.openWithdrawableBatches(65);
+    chain.advanceTime(60_000);
+    BlockBuilder builder = chain.startBlock(chain.getState());
+    assertTrue(withdrawals.stream().allMatch(builder::addWithdrawal));
+  }
+
+  @Test
+  void aRefusedSetLeavesNoWorkForTheNextSet() {
+    List<Digest> hashes = openBacklog();
+    BlockBuilder builder = chain.startBlock(chain.getState());
+    assertFalse(builder.addBallotSet(chain.signSet(3, Maps.toMap(hashes, _ -> "y"))));
+    assertTrue(builder.addBallotSet(chain.signSet(4, Map.of(hashes.getFirst(), "y"))));
   }
 
   /** Releases before 0.3.0 sign such a set. */

@@ -8,6 +8,7 @@ import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.BlockProposal;
 import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.core.Limits;
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.ByteReader;
@@ -17,6 +18,10 @@ import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.ledger.BlockBuilder;
+import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.Ledger;
+import coop.cirrane.ledger.TestChain;
 import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.ClusterOptions;
@@ -34,7 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A faulty leader offers many large blocks as ancestors of blocks in its window. */
+/** The memory that a faulty leader or a stall can fill with blocks. */
 class BlockMemoryTest extends ClusterTest {
   private static final int BODY_BYTES = 1 << 20;
   private static final int ANCESTOR_COUNT = 120;
@@ -126,6 +131,43 @@ class BlockMemoryTest extends ClusterTest {
     }
     cluster.getNetwork().heal();
     assertEquals(Outcome.PASSED, client.waitForOutcome(submitProposal(), Duration.ofMinutes(2)));
+  }
+
+  @Test
+  void aBlockWhoseWithdrawalsExpireAWholeBacklogEndsItsWindowAtOnce() {
+    start(
+        createOptions(1, 4)
+            .setBehavior(0, SCRIPTED)
+            .setRegionIndexes(_ -> 0)
+            .setVotePattern((_, _) -> Choice.BLANK));
+    long deadlineMs = cluster.getWallTimeMs() + 120_000;
+    for (int count = 0; count < 200; count++) {
+      client.submit(
+          ProposalType.DISPATCH_RULE, Duration.ofMillis(deadlineMs - cluster.getWallTimeMs()));
+      cluster.advanceTime(Duration.ofMillis(200));
+    }
+    rotateLeaderUntil(leader -> !leader.isHonest());
+    cluster.advanceTime(Duration.ofMillis(deadlineMs - 200 - cluster.getWallTimeMs()));
+    assertFalse(cluster.getLeader().isHonest());
+    Adversary adversary = new Adversary(cluster.getNode(0).getProcess());
+    Ledger ledger = adversary.process().getLedger();
+    long view = adversary.getStatus().view();
+    BlockBuilder builder = ledger.startBlock(ledger.getFinalizedState(), view, 0, deadlineMs + 1);
+    TestChain.liftLeaderLimits(builder);
+    client.getProposals().stream()
+        .map(client::signWithdrawal)
+        .forEach(withdrawal -> assertTrue(builder.addWithdrawal(withdrawal)));
+    ExecutedBlock executed = builder.build();
+    assertEquals(200, executed.decisions().size());
+
+    adversary
+        .process()
+        .transmit(adversary.getPeerIds(), adversary.signBlock(executed.block(), List.of()));
+    cluster.advanceTime(Duration.ofMillis(100));
+
+    assertEquals(200, cluster.getInvariants().countOpenProposals());
+    assertTrue(Views.getWindow(cluster.getNode(1).getStatus().view()) > Views.getWindow(view));
+    client.getProposals().forEach(proposal -> assertOutcome(Outcome.EXPIRED, proposal));
   }
 
   private void submitLargeProposals(int seconds) {

@@ -7,8 +7,10 @@ import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.vote.Views;
+import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.InvalidBlockException;
 import coop.cirrane.ledger.Ledger;
+import coop.cirrane.ledger.LedgerLimits;
 import coop.cirrane.ledger.LedgerState;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,8 +24,16 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The blocks above the committed view. It executes each one as soon as its parent is executed. */
+/**
+ * The blocks above the committed view. It executes each one as soon as its parent is executed,
+ * within the limits on what blocks without a certificate may decide.
+ */
 public final class BlockTree {
+  /** A small body can decide this much, so the limit on bodies does not bound the memory. */
+  private static final long MAX_DECISION_BYTES = 32 << 20;
+
+  /** Covers a decision's entry, its Merkle nodes and the objects of its proposal. */
+  private static final int DECISION_OVERHEAD_BYTES = 512;
 
   private final Ledger ledger;
   private final CertificateStore certificates;
@@ -74,7 +84,10 @@ public final class BlockTree {
     }
   }
 
-  /** Executes the lowest block whose parent is executed, and returns it. It may prove invalid. */
+  /**
+   * Executes the lowest due block whose parent is executed, and returns it. It may prove invalid,
+   * or to exceed the expiry limit.
+   */
   public Optional<PendingBlock> executeNext() {
     for (PendingBlock pending : getBlocksFrom(0)) {
       if (pending.executed == null && !pending.isInvalid && executeIfParentIsReady(pending)) {
@@ -87,8 +100,7 @@ public final class BlockTree {
   private boolean executeIfParentIsReady(PendingBlock pending) {
     BlockHeader header = pending.header();
     if (isChildOfCommitted(header)) {
-      execute(pending, ledger.getFinalizedState());
-      return true;
+      return executeWithinLimits(pending, ledger.getFinalizedState());
     }
     PendingBlock parent = find(header.parentHash());
     if (parent == null || parent.executed == null) {
@@ -97,7 +109,7 @@ public final class BlockTree {
     if (parent.view() != header.parentView()) {
       markInvalid(pending, "parentView is not the view of its parent");
     } else if (!parent.header().closesEpoch()) {
-      execute(pending, parent.executed.state());
+      return executeWithinLimits(pending, parent.executed.state());
     } else if (TailBlocks.create(parent.header(), header.view(), header.leaderIndex())
         .equals(pending.block())) {
       pending.executed = parent.executed;
@@ -108,12 +120,40 @@ public final class BlockTree {
     return true;
   }
 
-  private void execute(PendingBlock pending, LedgerState parentState) {
+  /** Returns false if {@code pending} must wait. A certified block never does. */
+  private boolean executeWithinLimits(PendingBlock pending, LedgerState parentState) {
+    if ((pending.exceedsExpiryLimit || !hasSpaceForDecisions(pending))
+        && !computeCertifiedHashes().contains(pending.hash())) {
+      return false;
+    }
     try {
-      pending.executed = ledger.execute(parentState, pending.block());
+      pending.executed =
+          pending.exceedsExpiryLimit
+              ? ledger.execute(parentState, pending.block())
+              : ledger.executeWithinExpiryLimit(parentState, pending.block()).orElse(null);
+      if (pending.executed == null) {
+        pending.exceedsExpiryLimit = true;
+      } else {
+        pending.decisionByteCount = countDecisionBytes(pending.executed);
+      }
     } catch (InvalidBlockException | DecodingException e) {
       markInvalid(pending, String.valueOf(e.getMessage()));
     }
+    return true;
+  }
+
+  /** Other blocks must not exclude the one that the next vote needs. */
+  private boolean hasSpaceForDecisions(PendingBlock pending) {
+    return pending.view() == certificates.getCurrentView()
+        || blocksByHash.values().stream().mapToLong(held -> held.decisionByteCount).sum()
+            < MAX_DECISION_BYTES;
+  }
+
+  private static long countDecisionBytes(ExecutedBlock executed) {
+    return executed.decisions().stream()
+        .mapToLong(
+            decided -> DECISION_OVERHEAD_BYTES + LedgerLimits.getByteCount(decided.proposal()))
+        .sum();
   }
 
   private void markInvalid(PendingBlock pending, String cause) {

@@ -22,8 +22,12 @@ public final class PendingBlock {
 
   @Nullable ExecutedBlock executed;
   boolean isInvalid;
+  boolean exceedsExpiryLimit;
   boolean hasValidSignatures;
   Storage storage = Storage.NONE;
+
+  /** The estimated memory of its decisions; 0 for an own or a tail block. */
+  long decisionByteCount;
 
   private PendingBlock(SignedBlock signed) {
     this.signed = signed;
@@ -56,6 +60,11 @@ public final class PendingBlock {
 
   public boolean isInvalid() {
     return isInvalid;
+  }
+
+  /** Returns whether no honest leader builds it, so that it is executed only if it is certified. */
+  public boolean exceedsExpiryLimit() {
+    return exceedsExpiryLimit;
   }
 
   /** Returns whether this node has verified every signature in the body. */

@@ -93,6 +93,15 @@ class BlockTreeTest {
   }
 
   @Test
+  void reportsTheExecutionOfATailBlock() {
+    PendingBlock boundary = fixture.addBlock(fixture.buildBoundaryBlock());
+    Block tail = TailBlocks.create(boundary.header(), 32, fixture.getLeader(32));
+    tree.add(PendingBlock.createReceived(fixture.signBlock(tail)));
+
+    assertEquals(Optional.of(tail), tree.executeNext().map(PendingBlock::block));
+  }
+
+  @Test
   void requestsTheStorageOfABlockOnceAndNeverEvictsIt() {
     PendingBlock received = fixture.addBlock(fixture.buildBlock(0));
     PendingBlock stored = PendingBlock.createStored(received.signed);

@@ -122,14 +122,18 @@ public final class SafetyFixture {
   public PendingBlock addBlock(Block block) {
     PendingBlock pending = PendingBlock.createReceived(signBlock(block));
     tree.add(pending);
-    for (int count = 0; tree.executeNext().isPresent(); count++) {
-      assertTrue(count < tree.getBlocksFrom(0).size(), "a block is executed twice");
-    }
+    executeBlocks();
     return pending;
   }
 
   public PendingBlock addBlock(ExecutedBlock block) {
     return addBlock(block.block());
+  }
+
+  public void executeBlocks() {
+    for (int count = 0; tree.executeNext().isPresent(); count++) {
+      assertTrue(count < tree.getBlocksFrom(0).size(), "a block is executed twice");
+    }
   }
 
   public Certificate createCertificate(Statement statement) {

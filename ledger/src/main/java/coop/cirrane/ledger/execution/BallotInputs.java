@@ -77,8 +77,11 @@ final class BallotInputs {
   private final DecisionWork work;
   private long maxWork;
 
-  /** The overdue batches that only withdrawals make the block evaluate. Null in a replay. */
-  private @Nullable ExpiryBudget withdrawalBudget;
+  /** The overdue batches that only withdrawals make the block evaluate. */
+  private final ExpiryBudget withdrawalBudget;
+
+  private boolean hasLeaderLimits = true;
+  private boolean exceedsExpiryLimit;
 
   @SuppressWarnings("UnusedVariable") // See Tally.prefetchRow.
   private long prefetchedBits;
@@ -116,10 +119,18 @@ final class BallotInputs {
 
   /** Lifts the limits that an honest leader observes, but that make no block invalid. */
   void liftLeaderLimits() {
-    withdrawalBudget = null;
+    hasLeaderLimits = false;
     if (parent.epoch().rulesVersion() < RulesVersion.THIRD) {
       maxWork = Long.MAX_VALUE;
     }
+  }
+
+  /**
+   * Returns whether an honest leader would have refused one of the withdrawals. A replay admits all
+   * ballots first, so it charges only batches that the leader charged too.
+   */
+  boolean exceedsExpiryLimit() {
+    return exceedsExpiryLimit;
   }
 
   /** Adds the record, or returns why the block cannot hold it. */
@@ -437,11 +448,13 @@ final class BallotInputs {
       return rejection.map(Rejection::message);
     }
     BatchSummary batch = location.orElseThrow().batch();
-    if (withdrawalBudget != null
-        && batch.open().firstDeadlineMs() < timestampMs
+    if (batch.open().firstDeadlineMs() < timestampMs
         && !updatesByHeight.containsKey(batch.height())) {
       if (withdrawalBudget.isExhausted()) {
-        return Optional.of("the withdrawals expire more batches than one block should");
+        if (hasLeaderLimits) {
+          return Optional.of("the withdrawals expire more batches than one block should");
+        }
+        exceedsExpiryLimit = true;
       }
       withdrawalBudget.chargeBatch(batch);
     }

@@ -14,6 +14,7 @@ import coop.cirrane.core.block.Rejoin;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.OffenseKind;
@@ -201,8 +202,8 @@ final class BlockAssembler implements BlockBuilder {
     return execution.finish(Block.create(body, bodyHash -> execution.createHeader(view, bodyHash)));
   }
 
-  /** Admits every item of the block's body, executes them and compares the resulting header. */
-  ExecutedBlock replayBlock(Block block, BlockBody body) throws InvalidBlockException {
+  /** Admits every item of {@code body}, and decides no proposal yet. */
+  void admitBody(BlockBody body) throws InvalidBlockException {
     ballots.liftLeaderLimits();
     require(!isUpgrade || body.equals(BlockBody.EMPTY), "an upgrade boundary must have no inputs");
     require(
@@ -237,6 +238,15 @@ final class BlockAssembler implements BlockBuilder {
           addRejoin(rejoin),
           "a rejoin is a duplicate, names no node, requests an epoch too early, or is in a boundary block");
     }
+  }
+
+  /** Before rules version 3, honest leaders of release 2ccc73b2 can exceed the limit. */
+  boolean exceedsExpiryLimit() {
+    return ballots.exceedsExpiryLimit() && parent.epoch().rulesVersion() >= RulesVersion.THIRD;
+  }
+
+  /** Executes the admitted body of {@code block}, and compares the resulting header. */
+  ExecutedBlock replayBlock(Block block) throws InvalidBlockException {
     BlockExecution execution = executeInputs();
     BlockHeader expected = execution.createHeader(view, block.header().bodyHash());
     if (!expected.equals(block.header())) {

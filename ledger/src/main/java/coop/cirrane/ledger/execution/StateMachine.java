@@ -131,6 +131,19 @@ public final class StateMachine implements Ledger {
 
   @Override
   public ExecutedBlock execute(LedgerState parent, Block block) throws InvalidBlockException {
+    return admitBlock(parent, block).replayBlock(block);
+  }
+
+  @Override
+  public Optional<ExecutedBlock> executeWithinExpiryLimit(LedgerState parent, Block block)
+      throws InvalidBlockException {
+    BlockAssembler assembler = admitBlock(parent, block);
+    return assembler.exceedsExpiryLimit()
+        ? Optional.empty()
+        : Optional.of(assembler.replayBlock(block));
+  }
+
+  private BlockAssembler admitBlock(LedgerState parent, Block block) throws InvalidBlockException {
     ChainState state = checkCurrent(parent);
     BlockHeader header = block.header();
     if (!header.parentHash().equals(state.blockHash())
@@ -157,9 +170,11 @@ public final class StateMachine implements Ledger {
                     Version1Rules.upgradeSnapshot(
                             state.context.genesis, state.copyPendingChanges().getSnapshot())
                         .hash());
-    return new BlockAssembler(
-            state, header.view(), header.leaderIndex(), header.timestampMs(), isUpgrade)
-        .replayBlock(block, body);
+    BlockAssembler assembler =
+        new BlockAssembler(
+            state, header.view(), header.leaderIndex(), header.timestampMs(), isUpgrade);
+    assembler.admitBody(body);
+    return assembler;
   }
 
   @Override

@@ -64,7 +64,17 @@ record MeteredLedger(
 
   @Override
   public ExecutedBlock execute(LedgerState parent, Block block) throws InvalidBlockException {
-    ExecutedBlock executed = ledger.execute(parent, block);
+    return chargeExecution(ledger.execute(parent, block));
+  }
+
+  @Override
+  public Optional<ExecutedBlock> executeWithinExpiryLimit(LedgerState parent, Block block)
+      throws InvalidBlockException {
+    return ledger.executeWithinExpiryLimit(parent, block).map(this::chargeExecution);
+  }
+
+  private ExecutedBlock chargeExecution(ExecutedBlock executed) {
+    Block block = executed.block();
     for (BatchBallots ballots : block.getBody().ballots()) {
       processor.charge(
           costs.ballotRecordNs()

@@ -107,16 +107,17 @@ public final class SimulatedClient {
   }
 
   public void withdraw(SignedProposal proposal, SimulatedNode node) {
+    node.execute(replica -> replica.submitWithdrawal(signWithdrawal(proposal)));
+  }
+
+  public Withdrawal signWithdrawal(SignedProposal proposal) {
     Ed25519Signer memberKey =
         IntStream.range(0, SimulatedCluster.MEMBER_COUNT)
             .mapToObj(cluster::getMemberKey)
             .filter(key -> key.getPublicKey().equals(proposal.proposal().memberKey()))
             .findFirst()
             .orElseThrow();
-    node.execute(
-        replica ->
-            replica.submitWithdrawal(
-                Withdrawal.sign(cluster.getGenesis().ledgerId(), proposal.id(), memberKey)));
+    return Withdrawal.sign(cluster.getGenesis().ledgerId(), proposal.id(), memberKey);
   }
 
   public Optional<Outcome> findOutcome(SignedProposal proposal) {
