@@ -20,7 +20,7 @@ two files is torn, and a start redoes the append. The journal's encoding is unch
 | The journal was compacted | The copy was cleared after the rename, and before any signature left. |
 
 A copy that was itself put back from an image is accepted if all later lines are destroyed too. Both files then equal those of an earlier power loss,
-so this is a rollback of the disk, which the [restart rules](../docs/internals/consensus.md#restart) cover. A journal sector that returns a read error still stops the node.
+so this is a rollback of the disk, which the [restart rules](../docs/internals/consensus.md#restart) cover. A torn sector can also be [unreadable](unreadable-torn-page.md).
 
 | Alternative | Why it was not used |
 | --- | --- |

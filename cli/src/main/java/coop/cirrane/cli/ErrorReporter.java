@@ -39,10 +39,16 @@ record ErrorReporter(boolean isJson)
   public int handleExecutionException(
       Exception exception, CommandLine command, ParseResult parseResult) {
     Throwable cause = exception;
+    String context = "";
     while ((cause instanceof ExecutionException
             || cause instanceof CompletionException
             || cause instanceof UncheckedIOException)
         && cause.getCause() != null) {
+      // An explicit message names the file. The default one only repeats the cause.
+      if (cause instanceof UncheckedIOException
+          && !cause.getCause().toString().equals(cause.getMessage())) {
+        context = cause.getMessage() + ": ";
+      }
       cause = cause.getCause();
     }
     int exitCode =
@@ -63,7 +69,7 @@ record ErrorReporter(boolean isJson)
             yield ExitCode.UNAVAILABLE;
           }
         };
-    reportError(command, exitCode, getMessage(cause));
+    reportError(command, exitCode, context + getMessage(cause));
     return exitCode;
   }
 

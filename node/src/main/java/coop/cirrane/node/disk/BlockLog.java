@@ -63,13 +63,6 @@ public final class BlockLog implements AutoCloseable {
    */
   public List<SignedBlock> load() throws IOException {
     DurableFiles.createDirectories(directory);
-    LastPage.restorePage(
-        directory.resolve(LastPage.FILE_NAME),
-        (_, file) ->
-            Set.copyOf(
-                Lists.transform(
-                    decodeSegment(ByteBuffer.wrap(Files.readAllBytes(file))),
-                    signed -> signed.block().header().computeHash())));
     List<SignedBlock> blocks = new ArrayList<>();
     List<Path> files;
     try (Stream<Path> paths = Files.list(directory)) {
@@ -77,11 +70,19 @@ public final class BlockLog implements AutoCloseable {
     }
     long lastWriteMs =
         files.stream().mapToLong(file -> file.toFile().lastModified()).max().orElse(0);
+    LastPage.restorePage(
+        directory.resolve(LastPage.FILE_NAME),
+        (_, file) ->
+            Set.copyOf(
+                Lists.transform(
+                    decodeSegment(ByteBuffer.wrap(Files.readAllBytes(file))),
+                    signed -> signed.block().header().computeHash())));
     for (Path file : files) {
+      UnreadablePages.replaceFileIfUnreadable(file);
       byte[] content = Files.readAllBytes(file);
       // The replica treats loaded blocks as durable, also if only the page cache held them. A sync
       // skips the pages of a sync that failed, so the segment that was active is written again.
-      if (file.toFile().lastModified() == lastWriteMs) {
+      if (file.toFile().lastModified() >= lastWriteMs) {
         DurableFiles.replace(file, content);
       }
       DurableFiles.sync(file);

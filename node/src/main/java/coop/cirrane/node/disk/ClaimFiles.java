@@ -59,6 +59,7 @@ public final class ClaimFiles implements AutoCloseable {
                       (chunk, index) ->
                           Map.entry(index, Checksums.computeCrc32c(ByteBuffer.wrap(chunk))))
                   .collect(toImmutableSet()));
+      UnreadablePages.replaceFileIfUnreadable(path);
       for (byte[] chunk : readChunks(path)) {
         endOffset += RECORD_HEADER_BYTES + chunk.length;
       }
@@ -114,6 +115,7 @@ public final class ClaimFiles implements AutoCloseable {
   public ClaimFiles(Path directory) throws IOException {
     DurableFiles.createDirectories(directory);
     previousFile = directory.resolve("previous");
+    UnreadablePages.replaceFileIfUnreadable(previousFile);
     current = new AppendFile(directory.resolve("current"));
     pending = new AppendFile(directory.resolve("pending"));
     unreadFiles = List.of(previousFile, current.path, pending.path);

@@ -30,6 +30,13 @@ public final class DurableFiles {
     syncParent(file);
   }
 
+  /** Syncs {@code source}, and atomically creates or replaces {@code target} with it. */
+  public static void renameFile(Path source, Path target) throws IOException {
+    sync(source);
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    syncParent(target);
+  }
+
   /** Creates {@code directory} and its missing ancestors. */
   public static void createDirectories(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {

@@ -6,6 +6,7 @@ import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningJournal;
 import coop.cirrane.core.codec.DecodingException;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -53,7 +54,7 @@ public final class FileSigningJournal implements SigningJournal, AutoCloseable {
   public List<JournalRecord> load() {
     List<JournalRecord> records;
     try {
-      records = JournalFormat.decodeFile(readRepairedContent());
+      records = readRecords();
     } catch (NoSuchFileException e) {
       LOG.warn("signing journal {} is missing; the node signs only after it has rejoined", file);
       return List.of();
@@ -71,14 +72,28 @@ public final class FileSigningJournal implements SigningJournal, AutoCloseable {
     return records;
   }
 
-  private byte[] readRepairedContent() throws IOException {
-    byte[] content = Files.readAllBytes(file);
+  private List<JournalRecord> readRecords() throws IOException {
+    try {
+      return decodeContent(Files.readAllBytes(file));
+    } catch (NoSuchFileException e) {
+      throw e;
+    } catch (IOException e) {
+      LOG.warn("cannot read all of signing journal {} ({})", file, e.toString());
+      try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
+        return decodeContent(UnreadablePages.readRange(input, 0, Math.toIntExact(input.length())));
+      } catch (DecodingException _) {
+        throw e; // The error can be transient, and a rejoin would discard the journal.
+      }
+    }
+  }
+
+  private List<JournalRecord> decodeContent(byte[] content) {
     byte[] repaired =
         doublewriteFile.readRecord().flatMap(record -> record.redoAppend(content)).orElse(content);
     if (!Arrays.equals(content, repaired)) {
       LOG.info("completed the last write to signing journal {} from its doublewrite file", file);
     }
-    return repaired;
+    return JournalFormat.decodeFile(repaired);
   }
 
   @Override

@@ -1,11 +1,11 @@
 package coop.cirrane.node.disk;
 
-import com.google.common.io.ByteStreams;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.DecodingException;
+import java.io.EOFException;
+import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -108,11 +108,7 @@ public final class LastPage {
     if (copy == null) {
       return;
     }
-    try (InputStream input = Files.newInputStream(copy.logFile)) {
-      ByteStreams.exhaust(input);
-    } catch (IOException _) {
-      return; // The log's own recovery handles an unreadable file.
-    }
+    UnreadablePages.replaceFileIfUnreadable(copy.logFile);
     Path candidate = copyFile.resolveSibling(FILE_NAME + ".repair.tmp");
     Files.copy(copy.logFile, candidate, StandardCopyOption.REPLACE_EXISTING);
     try (FileChannel channel = FileChannel.open(candidate, StandardOpenOption.WRITE)) {
@@ -122,9 +118,7 @@ public final class LastPage {
     Set<?> oldRecords = scanner.scanRecords(copy.logFile, copy.logFile);
     Set<?> newRecords = scanner.scanRecords(copy.logFile, candidate);
     if (newRecords.size() > oldRecords.size() && newRecords.containsAll(oldRecords)) {
-      DurableFiles.sync(candidate);
-      Files.move(candidate, copy.logFile, StandardCopyOption.ATOMIC_MOVE);
-      DurableFiles.syncParent(copy.logFile);
+      DurableFiles.renameFile(candidate, copy.logFile);
     } else {
       Files.delete(candidate);
     }
@@ -134,8 +128,10 @@ public final class LastPage {
   private boolean differsFromLog() {
     try {
       return !Arrays.equals(bytes, readPage(logFile, endOffset).bytes);
-    } catch (IOException _) {
+    } catch (FileNotFoundException | EOFException _) {
       return false;
+    } catch (IOException _) {
+      return true;
     }
   }
 }

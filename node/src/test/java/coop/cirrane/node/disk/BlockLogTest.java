@@ -29,7 +29,7 @@ class BlockLogTest {
   @TempDir Path directory;
   private final RandomValues values = new RandomValues(new Random(1));
 
-  private SignedBlock createBlock(long view, int proposalCount) {
+  SignedBlock createBlock(long view, int proposalCount) {
     BlockBody body =
         new BlockBody(
             0,

@@ -47,7 +47,7 @@ public final class TestFiles {
   }
 
   /** Replaces {@code target} with a copy of {@code source}. */
-  static void copyDirectory(Path source, Path target) throws IOException {
+  public static void copyDirectory(Path source, Path target) throws IOException {
     LedgerStorage.deleteDirectory(target);
     Files.createDirectories(target.getParent());
     try (Stream<Path> paths = Files.walk(source)) {

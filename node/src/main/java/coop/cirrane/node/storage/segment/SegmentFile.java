@@ -3,9 +3,9 @@ package coop.cirrane.node.storage.segment;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.node.disk.Checksums;
 import coop.cirrane.node.disk.ScratchWriter;
+import coop.cirrane.node.disk.UnreadablePages;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -33,7 +33,6 @@ public final class SegmentFile implements Closeable {
   public static final int MAX_RECORD_COUNT = 65_536;
   public static final int MISSING_OFFSET = -1;
   public static final int FRAME_HEADER_BYTES = 16;
-  private static final int PAGE_BYTES = 4_096;
   private static final int WINDOW_BYTES = 1 << 20;
   private static final int FOOTER_MAGIC = 0x43534731;
   private static final Pattern NAME = Pattern.compile("[0-9]{16}\\.seg");
@@ -179,8 +178,9 @@ public final class SegmentFile implements Closeable {
     long length = file.length();
     for (long start = fromOffset; start < length; start += WINDOW_BYTES) {
       ByteBuffer window =
-          readAvailableBytes(
-              start, (int) Math.min(length - start, WINDOW_BYTES + FRAME_HEADER_BYTES));
+          ByteBuffer.wrap(
+              UnreadablePages.readRange(
+                  file, start, (int) Math.min(length - start, WINDOW_BYTES + FRAME_HEADER_BYTES)));
       for (int index = 0; index + FRAME_HEADER_BYTES <= window.limit(); index++) {
         long height = window.getLong(index + 8);
         if (height >= minHeight
@@ -202,31 +202,9 @@ public final class SegmentFile implements Closeable {
     }
   }
 
-  /** Like {@link #readBytes}, with zeros for each page whose read fails. */
-  private ByteBuffer readAvailableBytes(long offset, int byteCount) {
-    byte[] bytes = new byte[byteCount];
-    for (int start = 0; start < byteCount; ) {
-      int end = (int) Math.min(byteCount, start + PAGE_BYTES - (offset + start) % PAGE_BYTES);
-      try {
-        file.seek(offset + start);
-        file.readFully(bytes, start, end - start);
-      } catch (IOException _) {
-        Arrays.fill(bytes, start, end, (byte) 0);
-      }
-      start = end;
-    }
-    return ByteBuffer.wrap(bytes);
-  }
-
-  /** Copies the file to {@code target}, with zeros for its unreadable pages. */
+  /** Copies the file to {@code target}, with invalid bytes for its unreadable pages. */
   void copyTo(Path target) throws IOException {
-    long length = file.length();
-    try (OutputStream output = Files.newOutputStream(target)) {
-      for (long start = 0; start < length; start += WINDOW_BYTES) {
-        output.write(
-            readAvailableBytes(start, (int) Math.min(length - start, WINDOW_BYTES)).array());
-      }
-    }
+    UnreadablePages.copyFile(file, target);
   }
 
   public long getLength() throws IOException {

@@ -246,9 +246,7 @@ public final class SegmentLog implements Closeable {
       }
       output.write(SegmentFile.encodeFooter(offsets, offsets.length));
     }
-    DurableFiles.sync(temporaryPath);
-    Files.move(temporaryPath, getPath(firstHeight), StandardCopyOption.ATOMIC_MOVE);
-    DurableFiles.sync(directory);
+    DurableFiles.renameFile(temporaryPath, getPath(firstHeight));
     synchronized (this) {
       files.put(firstHeight, getPath(firstHeight));
     }
