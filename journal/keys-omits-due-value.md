@@ -13,4 +13,4 @@ whose values and times never change. Reading the page a second time was rejected
 "keeps a value that comes into force before the schedules are read" of the explorer, failed without the fix.
 `listsNoScheduleThatOmitsARecentVersion` expected the mixed row from `keys`. It now expects the same schedule from `getSchedules`.
 
-**Cost.** One more query for each key whose first scheduled version follows a cancelled one. After over 100 such versions, its row has `may_have_others`. Not measured.
+**Cost.** One more query for each such key; [at first](corrected-table-times-out.md) also for each whose first scheduled version follows a cancelled one. After over 100 missing versions, its row has `may_have_others`. Not measured.

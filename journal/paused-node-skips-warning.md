@@ -10,4 +10,9 @@
 
 **Cost.** After a slow first answer, a silent node has less time in total than before.
 
-**Limit.** By reading, the check still fails, with its notice, if `--timeout` is below about 3 s, or if the node pauses after an earlier call of the same command.
+## After an earlier call
+
+An earlier call of the command with its whole timeout raised that wait to its cap of 5 s, which was also the check's timeout. That is now 7 s, so without a quorum a submission waits 2 s longer.
+`ScheduleCommandsTest.warnsOfACancelledValueIfANodePausesAfterAnEarlierCall` failed without that.
+
+By reading, a `--timeout` below about 3 s, or 11 s after an earlier call, leaves the check too little time to wait for a paused node. It then prints its notice, as the manual says.

@@ -14,7 +14,8 @@ an unknown result. After 47, `keys` got no answer.
 **Tests.** Both failed without the fix: `ScheduledTablesTest`, in which one schedule allocated 50 MB, and
 `ScheduleCommandsTest.submitsAndWarnsIfTheSchedulesTakeLongerThanTheTimeout`. In one rerun with real processes, at a load average near 55 on 32 cores, `propose` took 5 s with a complete check, and `keys` 1 s.
 
-**Cost.** Up to about 24 MiB of heap. Without a quorum, the check delays a submission by up to half of a short timeout, instead of a quarter; the limit of 5 s remains.
+**Cost.** Up to about 24 MiB of heap. Without a quorum, the check delays a submission by up to half of a short timeout, instead of a quarter, and by at most [7 s](paused-node-skips-warning.md).
 
-**Limit.** The index cannot tell which keys an atomic proposal sets. By reading, if the other atomic proposals since a scheduled key's value in force exceed the cache, which holds
-about 140 of the largest, each key loads them again.
+**Still open.** The index cannot tell which keys an atomic proposal sets. If the other atomic proposals since a scheduled key's value in force exceed the cache, which holds
+about 140 of the largest, each key loads them again. Behind 260 tables, one key's schedule allocated 263 MB (`ScheduledTablesTest.knownIssueEachKeyLoadsTheTablesThatExceedTheCache`).
+A larger or denser cache only moves that bound. A fix needs index rows per key for atomic proposals, also for stored ones, and was not built.

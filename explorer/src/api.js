@@ -18,7 +18,7 @@
  * @typedef {{commit_quorum: number, total_weight: number, snapshot: Snapshot & {types?: Type[]}, transitions: Transition[]}} EpochResponse
  * @typedef {{value: string, version: number, ledger_index: number, changed_ms: number | null, effective_ms: number | null}} KeyVersion
  * @typedef {{type: string, key: string, in_force: KeyVersion | null, latest: KeyVersion | null}} Key
- * @typedef {{versions: {value: string, version: number, ledger_index: number, effective_ms: number}[], is_complete: boolean}} Schedule
+ * @typedef {{versions: {value: string, version: number, ledger_index: number, effective_ms: number}[], is_complete: boolean, in_force_version?: number}} Schedule
  * @typedef {object} HistoryVersion
  * @property {number} version
  * @property {number} ledger_index
@@ -134,7 +134,7 @@ export async function fetchSchedules(keys) {
     // A browser sends this header across origins only after a preflight request, which a node refuses.
     const headers = { "content-type": "application/json", "x-requested-with": "cirrane-explorer" };
     const options = { method: "POST", headers, body };
-    schedules.push(...(await fetchJson("schedules", {}, options)).schedules);
+    schedules.push(...(await fetchJson("schedules", { in_force_version: "true" }, options)).schedules);
   }
   return schedules;
 }
@@ -167,6 +167,7 @@ async function alignSchedule({ type, key, in_force, latest }, later) {
   if (later.versions.at(-1)?.version === latest.version) {
     versions = later.versions.filter(({ version }) => version > inForceVersion);
     if (!later.is_complete) return { versions, is_complete: false };
+    if (later.in_force_version === inForceVersion) return { versions, is_complete: true };
   }
   const missingCount = versions[0].version - inForceVersion - 1;
   if (missingCount <= 0) return { versions, is_complete: true };

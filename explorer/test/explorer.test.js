@@ -458,6 +458,21 @@ test("keeps a value that comes into force before the schedules are read", async 
   assert.doesNotMatch(await row.innerText(), /0\.24/);
 });
 
+test("reads no history for a corrected schedule", async (context) => {
+  for (const value of ["0.31", "0.32"]) {
+    await devnet.submitProposal("tariff_parameter", "corrected", value, "--effective=2130-04-01");
+  }
+  let historyRequestCount = 0;
+  context.after(() => page.unroute("**/v1/history*"));
+  await page.route("**/v1/history*", (route) => {
+    historyRequestCount += Number(route.request().url().includes("key=corrected"));
+    return route.continue();
+  });
+  await loadPage("keys?part=corrected");
+  await findRow("0.32 from 2130-04-01").waitFor();
+  assert.equal(historyRequestCount, 0);
+});
+
 test("shows schedules behind a plain HTTP proxy that replaces Host", async (context) => {
   const proxy = createServer((request, response) => {
     const options = { method: request.method, headers: { ...request.headers, host: new URL(devnet.url).host } };

@@ -392,7 +392,7 @@ public final class CirraneClient implements AutoCloseable {
   public CompletableFuture<KeySchedule.Page> getSchedules(
       List<KeySchedule.Key> keys, Duration timeout) {
     return requestList(
-        HttpTransport.Request.createPost("/v1/schedules", keys, false),
+        HttpTransport.Request.createPost("/v1/schedules?in_force_version=true", keys, false),
         KeySchedule.Page.class,
         new ScheduleRules(List.copyOf(keys)),
         timeout);

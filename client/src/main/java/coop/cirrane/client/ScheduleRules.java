@@ -43,9 +43,12 @@ record ScheduleRules(List<KeySchedule.Key> keys) implements ListRules<KeySchedul
       KeySchedule firstSchedule = first.schedules().get(index);
       KeySchedule secondSchedule = second.schedules().get(index);
       if (isConfirmed(keys.get(index), secondSchedule, firstSchedule, changes)) {
-        schedules.add(secondSchedule);
+        schedules.add(
+            secondSchedule.equals(firstSchedule)
+                ? secondSchedule
+                : secondSchedule.withoutInForceVersion());
       } else if (isConfirmed(keys.get(index), firstSchedule, secondSchedule, changes)) {
-        schedules.add(firstSchedule);
+        schedules.add(firstSchedule.withoutInForceVersion());
       } else {
         return Optional.empty();
       }

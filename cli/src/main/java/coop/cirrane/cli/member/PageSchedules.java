@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,9 @@ final class PageSchedules {
           .forEach(versions::add);
       if (!later.isComplete() || versions.isEmpty()) {
         return new KeySchedule(List.copyOf(versions), false);
+      }
+      if (Objects.equals(later.inForceVersion(), inForceVersion)) {
+        return new KeySchedule(List.copyOf(versions), true);
       }
     } else {
       versions.add(

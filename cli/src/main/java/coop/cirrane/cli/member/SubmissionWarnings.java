@@ -21,8 +21,11 @@ import java.util.function.Supplier;
 
 /** Tells a proposer of the side effects of proposals before they are submitted. */
 final class SubmissionWarnings {
-  /** The checks need a quorum, and must not keep a submission from a node that has none. */
-  private static final Duration MAX_REQUEST_TIME = Duration.ofSeconds(5);
+  /**
+   * The checks need a quorum, and must not keep a submission from a node that has none. This
+   * exceeds the 5 s for which an answer waits for a paused second node.
+   */
+  private static final Duration MAX_REQUEST_TIME = Duration.ofSeconds(7);
 
   private static final int MAX_WARNING_COUNT = 100;
 

@@ -42,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The lists without proofs, behind a node that edits them, and on a ledger that changes. */
 class ConfirmedListsTest {
@@ -194,12 +195,45 @@ class ConfirmedListsTest {
     }
   }
 
-  @Test
-  void keepsAValueThatComesIntoForceBeforeTheSchedulesAreRead() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsAValueThatComesIntoForceBeforeTheSchedulesAreRead(boolean isEarlierRelease) {
     JsonNode expected = runQuery(cluster.getUrl(1), KEYS_QUERY);
     firstProxy.editAnswers(
-        SCHEDULES_PATH, page -> page.withArray("/schedules/0/versions").remove(0));
+        SCHEDULES_PATH,
+        page -> {
+          JsonNode due = page.withArray("/schedules/0/versions").remove(0);
+          page.withObject("/schedules/0").set("in_force_version", due.get("version"));
+          if (isEarlierRelease) {
+            page.withObject("/schedules/0").remove("in_force_version");
+          }
+        });
     assertEquals(expected, runQuery(firstProxy.getUrl(), KEYS_QUERY));
+  }
+
+  @Test
+  void readsNoHistoryForACorrectedSchedule() {
+    for (int value = 1; value <= 2; value++) {
+      runAsMember(
+          "propose --type=dispatch_rule --key=corrected --effective=2130-01-01 --value=" + value);
+    }
+    AtomicInteger historyCount = new AtomicInteger();
+    changeAfterEachAnswer("/v1/history", historyCount::incrementAndGet);
+    JsonNode result = runQuery(joinProxyUrls(), "keys --prefix=corrected");
+    assertEquals(List.of("2"), result.at("/keys/0/scheduled").findValuesAsText("value"));
+    assertEquals(0, historyCount.get());
+  }
+
+  @Test
+  void dropsAVersionInForceThatOnlyOneNodeReports() {
+    List<KeySchedule.Key> keys = List.of(new KeySchedule.Key("dispatch_rule", "price-a"));
+    KeySchedule schedule = honestClient.getSchedules(keys, TIMEOUT).join().schedules().getFirst();
+    assertEquals(1L, schedule.inForceVersion());
+    secondProxy.editAnswers(
+        SCHEDULES_PATH, page -> page.withObject("/schedules/0").put("in_force_version", 0));
+    assertEquals(
+        List.of(schedule.withoutInForceVersion()),
+        createProxyClient().getSchedules(keys, TIMEOUT).join().schedules());
   }
 
   @Test

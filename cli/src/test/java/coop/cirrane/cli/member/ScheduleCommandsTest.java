@@ -148,6 +148,27 @@ class ScheduleCommandsTest {
   }
 
   @Test
+  void warnsOfACancelledValueIfANodePausesAfterAnEarlierCall() throws IOException {
+    proposeRows(List.of("paused,0.24," + JULY + ",")).assertExitCode(0);
+    try (FaultyNode firstProxy = new FaultyNode(cluster);
+        FaultyNode secondProxy = new FaultyNode(cluster)) {
+      firstProxy.editAnswers("/v1/schedules", _ -> secondProxy.setFault(FaultyNode.Fault.STALL));
+      // The capitalized type makes the command read the epoch first.
+      Path file =
+          Files.writeString(
+              directory.resolve("paused.csv"), "type,key,value\nTariff_parameter,paused,1\n");
+      CommandResult result =
+          CommandResult.runCommand(
+              List.of("propose", "--file=" + file, "--no-wait", "--timeout=90s"),
+              "--member-key=" + cluster.getMemberKeyFile(0),
+              "--genesis=" + cluster.getGenesisFile(),
+              "--node=" + firstProxy.getUrl() + "," + secondProxy.getUrl());
+      result.assertExitCode(0);
+      assertTrue(result.stderr().contains("paused cancels the scheduled 0.24"), result.stderr());
+    }
+  }
+
+  @Test
   void tellsAVoterWhatAProposalCancels() throws IOException {
     proposeRows(List.of("voter,0.24," + JULY + ",")).assertExitCode(0);
     proposeRows(

@@ -155,6 +155,8 @@ final class ValueRoutes {
       Limits.checkIdentifier("type", key.type());
       var _ = checkKey("key", key.key());
     }
+    // Clients of earlier releases refuse an unknown field.
+    boolean includesInForce = request.getBoolean("in_force_version");
     gateway.awaitBarrier();
     ScheduleReader reader = new ScheduleReader(archive, gateway.readPresentTime());
     return gateway.runQuery(
@@ -162,7 +164,8 @@ final class ValueRoutes {
         () -> {
           List<KeySchedule> schedules = new ArrayList<>();
           for (int index = 0; index < keys.length && reader.hasCapacity(); index++) {
-            schedules.add(reader.readSchedule(keys[index].type(), keys[index].key()));
+            KeySchedule schedule = reader.readSchedule(keys[index].type(), keys[index].key());
+            schedules.add(includesInForce ? schedule : schedule.withoutInForceVersion());
           }
           return ApiResponse.createJson(new KeySchedule.Page(schedules));
         });

@@ -73,8 +73,8 @@ final class ValueHistory {
       return KeySchedule.EMPTY;
     }
     try {
-      long inForceIndex =
-          findInForce(latest, Long.MAX_VALUE, nowMs).map(KeyValue::ledgerIndex).orElse(-1L);
+      Optional<KeyValue> inForce = findInForce(latest, Long.MAX_VALUE, nowMs);
+      long inForceIndex = inForce.map(KeyValue::ledgerIndex).orElse(-1L);
       // The scan goes from the latest time to the earliest, and the queue keeps the earliest.
       EvictingQueue<Long> indexes = EvictingQueue.create(KeySchedule.MAX_VERSION_COUNT - 1);
       long[] endMs = {latest.effectiveMs().getAsLong()};
@@ -95,7 +95,8 @@ final class ValueHistory {
                   List.copyOf(indexes).reversed().stream().map(this::readValue), Stream.of(latest))
               .map(KeyValue::toScheduledVersion)
               .toList(),
-          isComplete[0]);
+          isComplete[0],
+          inForce.map(KeyValue::version).orElse(0L));
     } catch (HistoryUnavailableException _) {
       return new KeySchedule(List.of(latest.toScheduledVersion()), false);
     }

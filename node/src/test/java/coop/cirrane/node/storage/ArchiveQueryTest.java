@@ -225,7 +225,10 @@ class ArchiveQueryTest {
     }
     assertEquals(expected, actual.reversed());
     assertEquals(
-        new KeySchedule(scheduled, true),
+        new KeySchedule(
+            scheduled,
+            true,
+            scheduled.isEmpty() ? null : findAt.apply(nowMs).map(KeyValue::version).orElse(0L)),
         archive.readSchedule(type, key, versions.getLast(), nowMs));
   }
 

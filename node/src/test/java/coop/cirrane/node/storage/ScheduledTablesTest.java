@@ -29,6 +29,24 @@ class ScheduledTablesTest {
   @Test
   void readsAScheduleWithoutDecodingTheChangesOfOtherKeys(@TempDir Path directory)
       throws IOException {
+    long byteCount = measureAllocatedBytes(directory, 1);
+
+    // One object per change would take at least 16 bytes.
+    assertTrue(byteCount < 16L * KEY_COUNT * TABLE_COUNT, byteCount + " bytes were allocated");
+  }
+
+  @Test
+  void knownIssueEachKeyLoadsTheTablesThatExceedTheCache(@TempDir Path directory)
+      throws IOException {
+    long byteCount = measureAllocatedBytes(directory, 13);
+    assertTrue(
+        byteCount > 16 << 20,
+        "once this bug is fixed, expect under 4 MiB; got " + byteCount + " bytes");
+  }
+
+  /** Measures the second key's schedule. {@code otherTableCount} tables follow each version. */
+  private static long measureAllocatedBytes(Path directory, int otherTableCount)
+      throws IOException {
     TestNetwork network = TestNetwork.createModelled(10, 10, 10, 10);
     try (LedgerStorage storage =
         LedgerStorage.open(directory, network.genesis(), network.scheme(), _ -> {})) {
@@ -36,17 +54,16 @@ class ScheduledTablesTest {
       commitTable(chain, "zone", 0, OptionalLong.empty());
       for (int hour = 1; hour <= TABLE_COUNT; hour++) {
         commitTable(chain, "zone", hour, OptionalLong.of(chain.getTimeMs() + 3_600_000L * hour));
-        commitTable(chain, "unit", hour, OptionalLong.empty());
+        for (int index = 0; index < otherTableCount; index++) {
+          commitTable(chain, "unit", hour + index * TABLE_COUNT, OptionalLong.empty());
+        }
       }
       checkSchedule(storage.getArchive(), 0, chain.getTimeMs());
 
       ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
       long startByteCount = threads.getCurrentThreadAllocatedBytes();
       checkSchedule(storage.getArchive(), KEY_COUNT - 1, chain.getTimeMs());
-      long byteCount = threads.getCurrentThreadAllocatedBytes() - startByteCount;
-
-      // One object per change would take at least 16 bytes.
-      assertTrue(byteCount < 16L * KEY_COUNT * TABLE_COUNT, byteCount + " bytes were allocated");
+      return threads.getCurrentThreadAllocatedBytes() - startByteCount;
     }
   }
 
