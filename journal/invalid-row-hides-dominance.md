@@ -5,7 +5,9 @@
 **Cause.** The governance changes of all rows were forecast as one atomic proposal, so one that did not apply discarded the others.
 
 **Fix.** Each proposal applies on its own, in file order, as in a dry run.
+A second test showed that a row which lowers the share again still hid the warning, although that row can be stale or rejected.
+The warning and the dry run now also check each proposal alone.
 
-**Test.** `GovernanceCommandsTest.warnsOfADominantMemberIfAnotherRowIsInvalid` failed without the fix.
+**Test.** `GovernanceCommandsTest.warnsOfADominantMemberIfAnotherRowIsInvalid` failed without the fix, and `warnsOfADominantMemberIfAStaleRowWouldLowerItsShare` with its first version.
 
-**Cost.** One snapshot per governance proposal of the file.
+**Cost.** Two snapshots per governance proposal of the file.

@@ -15,8 +15,6 @@ import coop.cirrane.cli.weights.DominanceOptions;
 import coop.cirrane.core.api.DryRunResult;
 import coop.cirrane.core.api.KeySchedule;
 import coop.cirrane.core.epoch.Epoch;
-import coop.cirrane.core.epoch.ProposalType;
-import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.KeyChange;
@@ -141,7 +139,7 @@ final class DryRun {
     private final Map<KeySchedule.Key, String> changedValues = new HashMap<>();
     private final Cancellations cancellations;
     private final PendingChanges pendingChanges;
-    private final List<KeyChange> governanceChanges = new ArrayList<>();
+    private final List<List<KeyChange>> governanceChanges = new ArrayList<>();
 
     Forecast(List<Proposal> proposals) {
       cancellations =
@@ -173,6 +171,7 @@ final class DryRun {
       // applies.
       Optional<String> reason =
           Optional.ofNullable(preview.result.supersededReason())
+              .or(() -> pendingChanges.checkDominance(changes, session.getCurrentEpoch()::snapshot))
               .filter(_ -> keys.stream().noneMatch(changedVersions::containsKey))
               .or(() -> pendingChanges.applyChanges(changes, index -> versions[index]));
       for (int index = 0; reason.isEmpty() && index < versions.length; index++) {
@@ -181,9 +180,10 @@ final class DryRun {
         changedVersions.put(keys.get(index), versions[index] + 1);
         changedValues.put(keys.get(index), change.value());
         cancellations.applyChange(preview.proposal, change).ifPresent(result -> result.addTo(row));
-        if (ProposalType.isGovernance(change.type(), RulesVersion.LATEST)) {
-          governanceChanges.add(change);
-        }
+      }
+      List<KeyChange> snapshotChanges = SubmissionWarnings.listGovernanceChanges(preview.proposal);
+      if (reason.isEmpty() && !snapshotChanges.isEmpty()) {
+        governanceChanges.add(snapshotChanges);
       }
       return reason;
     }
@@ -193,7 +193,9 @@ final class DryRun {
       if (governanceChanges.isEmpty()) {
         return true;
       }
-      Optional<String> versionProblem = RulesVersionCheck.findProblem(session, governanceChanges);
+      Optional<String> versionProblem =
+          RulesVersionCheck.findProblem(
+              session, governanceChanges.stream().flatMap(List::stream).toList());
       if (versionProblem.isPresent()) {
         report.put("status", "would_not_pass").put("message", versionProblem.get());
         return false;
@@ -201,7 +203,7 @@ final class DryRun {
       Epoch epoch = session.getCurrentEpoch();
       Snapshot next = pendingChanges.getSnapshot();
       Concentration.addComparison(report, epoch, new Epoch(epoch.genesis(), next));
-      List<String> errors = dominance.listErrors(epoch.snapshot(), next);
+      List<String> errors = dominance.listErrors(epoch.snapshot(), governanceChanges);
       if (!errors.isEmpty()) {
         report.put("status", "refused").put("message", String.join("; ", errors));
       }

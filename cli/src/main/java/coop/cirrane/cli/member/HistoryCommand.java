@@ -9,10 +9,13 @@ import coop.cirrane.client.EntryQuery;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.KeyHistory;
 import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.json.Json;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -36,41 +39,92 @@ public final class HistoryCommand implements Callable<Integer> {
       session.checkType(keyOptions.type);
       return pageOptions.printEntries(
           session,
-          new EntryQuery(0, 1, false, null, keyOptions.type, keyOptions.key, Outcome.PASSED),
+          createQuery(),
           output,
-          rows -> addStatuses(session, rows));
+          (rows, hasNewestMatch) -> addStatuses(session, rows, hasNewestMatch));
     }
   }
 
+  private EntryQuery createQuery() {
+    return new EntryQuery(0, 1, false, null, keyOptions.type, keyOptions.key, Outcome.PASSED);
+  }
+
   /** A proposal sets a key once, so each entry has one row. */
-  private List<List<ObjectNode>> addStatuses(
-      ClientSession session, List<List<ObjectNode>> rowsByEntry) {
+  private void addStatuses(
+      ClientSession session, List<List<ObjectNode>> rowsByEntry, boolean hasNewestMatch) {
     NavigableMap<Long, ObjectNode> rowsByIndex = new TreeMap<>();
     rowsByEntry.forEach(
         rows -> rowsByIndex.put(rows.getFirst().get("ledger_index").longValue(), rows.getFirst()));
     try {
-      for (long endIndex = rowsByIndex.isEmpty() ? 0 : rowsByIndex.lastKey() + 1;
-          !rowsByIndex.headMap(endIndex).isEmpty(); ) {
-        KeyHistory page =
-            ClientSession.await(
-                session
-                    .getClient()
-                    .getHistory(
-                        keyOptions.type,
-                        keyOptions.key,
-                        endIndex,
-                        rowsByIndex.headMap(endIndex).size(),
-                        session.getRemainingTime()));
-        for (KeyHistory.Version version : page.versions()) {
-          Optional.ofNullable(rowsByIndex.get(version.ledgerIndex()))
-              .ifPresent(row -> addStatus(row, version));
-        }
-        endIndex = Math.min(endIndex - 1, Objects.requireNonNullElse(page.nextIndex(), 0L));
+      List<KeyHistory.Version> versions = fetchVersions(session, rowsByIndex.navigableKeySet());
+      // Other keys can override a setting, so only the node knows its status.
+      if (hasNewestMatch && !versions.isEmpty() && !ProposalType.isSetting(keyOptions.type)) {
+        versions = excludeLaterCommits(session, versions);
+      }
+      for (KeyHistory.Version version : versions) {
+        Optional.ofNullable(rowsByIndex.get(version.ledgerIndex()))
+            .ifPresent(row -> addStatus(row, version));
       }
     } catch (ApiException e) {
       Schedules.reportMissingRoute(e, output);
     }
-    return rowsByEntry;
+  }
+
+  /** Returns the versions at {@code ledgerIndexes}, highest first. */
+  private List<KeyHistory.Version> fetchVersions(
+      ClientSession session, NavigableSet<Long> ledgerIndexes) {
+    List<KeyHistory.Version> versions = new ArrayList<>();
+    for (long endIndex = ledgerIndexes.isEmpty() ? 0 : ledgerIndexes.last() + 1;
+        !ledgerIndexes.headSet(endIndex).isEmpty(); ) {
+      KeyHistory page =
+          ClientSession.await(
+              session
+                  .getClient()
+                  .getHistory(
+                      keyOptions.type,
+                      keyOptions.key,
+                      endIndex,
+                      ledgerIndexes.headSet(endIndex).size(),
+                      session.getRemainingTime()));
+      versions.addAll(page.versions());
+      endIndex = Math.min(endIndex - 1, Objects.requireNonNullElse(page.nextIndex(), 0L));
+    }
+    return versions;
+  }
+
+  /**
+   * If a version passed after the entries were read, returns {@code versions} as they were just
+   * before it.
+   */
+  private List<KeyHistory.Version> excludeLaterCommits(
+      ClientSession session, List<KeyHistory.Version> versions) {
+    if (versions.getFirst().endMs() == null) {
+      return versions;
+    }
+    EntryQuery query =
+        createQuery()
+            .withPeriod(pageOptions.getPeriod())
+            .withoutFirstBound()
+            .withRange(versions.getFirst().ledgerIndex() + 1, 1);
+    return session.call((client, timeout) -> client.listEntries(query, timeout)).entries().stream()
+        .findFirst()
+        .map(next -> computeStatuses(versions, next.entry().timestampMs()))
+        .orElse(versions);
+  }
+
+  private static List<KeyHistory.Version> computeStatuses(
+      List<KeyHistory.Version> versions, long timeMs) {
+    List<KeyHistory.Version> results = new ArrayList<>();
+    long endMs = Long.MAX_VALUE;
+    for (KeyHistory.Version version : versions) {
+      long startMs = version.startMs();
+      results.add(
+          version.withStatus(
+              KeyHistory.Status.fromPeriod(startMs, endMs, startMs <= timeMs, endMs <= timeMs),
+              results.isEmpty() ? null : endMs));
+      endMs = Math.min(endMs, startMs);
+    }
+    return results;
   }
 
   /** The value and the rationale stay last, because they can be long. */

@@ -17,7 +17,6 @@ import coop.cirrane.core.json.Json;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -53,21 +52,28 @@ final class PageOptions {
     Page<C> readPage(C cursor, int pageSize);
   }
 
+  /** Adds fields to the rows of each entry of one page. */
+  @FunctionalInterface
+  interface RowAnnotator {
+    /** If {@code hasNewestMatch}, no later entry matched the query when the page was read. */
+    void annotateRows(List<List<ObjectNode>> rowsByEntry, boolean hasNewestMatch);
+  }
+
+  TimeRange getPeriod() {
+    return periodOptions.toRange();
+  }
+
   /** Returns whether an option is set that applies to entries only. */
   boolean needsEntries() {
     return isNewestFirst || !periodOptions.toRange().equals(TimeRange.ALL);
   }
 
   int printEntries(ClientSession session, EntryQuery filter, Output output) {
-    return printEntries(session, filter, output, UnaryOperator.identity());
+    return printEntries(session, filter, output, (_, _) -> {});
   }
 
-  /** {@code annotateRows} gets the rows of each entry of one page. */
   int printEntries(
-      ClientSession session,
-      EntryQuery filter,
-      Output output,
-      UnaryOperator<List<List<ObjectNode>>> annotateRows) {
+      ClientSession session, EntryQuery filter, Output output, RowAnnotator annotator) {
     EntryQuery query =
         (isNewestFirst ? filter.reverse() : filter).withPeriod(periodOptions.toRange());
     AtomicBoolean hasMatch = new AtomicBoolean();
@@ -83,11 +89,13 @@ final class PageOptions {
           if (!list.entries().isEmpty()) {
             hasMatch.set(true);
           }
-          return new Page<>(
-              annotateRows.apply(
-                  (isNewestFirst ? list.entries().reversed() : list.entries())
-                      .stream().map(item -> EntryFormat.listRows(item, query)).toList()),
-              list.nextIndex());
+          List<List<ObjectNode>> rowsByEntry =
+              (isNewestFirst ? list.entries().reversed() : list.entries())
+                  .stream().map(item -> EntryFormat.listRows(item, query)).toList();
+          annotator.annotateRows(
+              rowsByEntry,
+              isNewestFirst ? index == EntryQuery.END_INDEX : list.nextIndex() == null);
+          return new Page<>(rowsByEntry, list.nextIndex());
         });
   }
 

@@ -77,7 +77,7 @@ final class SubmissionWarnings {
     }
   }
 
-  private static List<KeyChange> listGovernanceChanges(Proposal proposal) {
+  static List<KeyChange> listGovernanceChanges(Proposal proposal) {
     return proposal.changes().stream()
         .filter(change -> ProposalType.isGovernance(change.type(), RulesVersion.LATEST))
         .toList();

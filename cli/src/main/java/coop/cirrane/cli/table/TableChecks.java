@@ -105,7 +105,6 @@ record TableChecks(Path file, TableSchema schema, Header header, Predicate<Strin
                 cell ->
                     !cell.isEmpty()
                         && (cell.equalsIgnoreCase(recordName)
-                            || isTypeName.test(cell)
                             || TYPE_NAME.matcher(cell).matches()));
     boolean hasName =
         NAME.matcher(getName(row)).matches()
@@ -115,7 +114,9 @@ record TableChecks(Path file, TableSchema schema, Header header, Predicate<Strin
             .filter(schema.requiredColumns()::contains)
             .allMatch(
                 column -> INTEGER_PART.matcher(getCell(row, header.indexOf(column))).lookingAt());
-    return cells.size() >= schema.requiredColumns().size() && (hasType || (hasName && hasNumbers));
+    // isTypeName comes last, because it can need a quorum.
+    return cells.size() >= schema.requiredColumns().size()
+        && (hasType || (hasName && (hasNumbers || isTypeName.test(getName(row)))));
   }
 
   /** Two ditto marks quote everything between them, which would hide a row. */

@@ -55,7 +55,7 @@ public final class TableReader {
     return readTable(file, schema, _ -> false);
   }
 
-  /** A line of a quoted cell resembles a row if {@code isTypeName} accepts one of its parts. */
+  /** A line of a quoted cell resembles a row if {@code isTypeName} accepts its type column. */
   public static Table readTable(Path file, TableSchema schema, Predicate<String> isTypeName)
       throws IOException {
     TableReader reader = new TableReader(file);

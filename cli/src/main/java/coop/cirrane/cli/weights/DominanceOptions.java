@@ -1,13 +1,17 @@
 package coop.cirrane.cli.weights;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.ledger.governance.PendingChanges;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
 /**
@@ -24,27 +28,44 @@ public final class DominanceOptions {
 
   /** Returns one message per dominant member of {@code snapshot} that is not accepted. */
   public List<String> listErrors(Snapshot snapshot) {
-    return listErrors(snapshot, _ -> true);
+    return listErrors(describeDominant(snapshot, _ -> true));
   }
 
-  /** Omits a member whose share in {@code next} is not above its share in {@code current}. */
-  public List<String> listErrors(Snapshot current, Snapshot next) {
-    return listErrors(next, member -> hasGrown(member, current, next));
+  /** Returns the {@link #listWarnings} of the members that are not accepted. */
+  public List<String> listErrors(Snapshot current, List<List<KeyChange>> changesByProposal) {
+    return listErrors(describeGrowth(current, changesByProposal));
   }
 
-  /** Returns one message per member whose share the proposals would raise to a third or more. */
+  /**
+   * Returns one message per member whose share would rise to a third or more, through all proposals
+   * or through one of them: the others need not pass.
+   */
   public static List<String> listWarnings(
+      Snapshot current, List<List<KeyChange>> changesByProposal) {
+    return List.copyOf(describeGrowth(current, changesByProposal).values());
+  }
+
+  private static Map<String, String> describeGrowth(
+      Snapshot current, List<List<KeyChange>> changesByProposal) {
+    Map<String, String> descriptions = new LinkedHashMap<>();
+    Stream.concat(Stream.of(changesByProposal), changesByProposal.stream().map(List::of))
+        .distinct()
+        .map(proposals -> applyProposals(current, proposals))
+        .forEach(
+            next ->
+                describeDominant(next, member -> hasGrown(member, current, next))
+                    .forEach(descriptions::putIfAbsent));
+    return descriptions;
+  }
+
+  private static Snapshot applyProposals(
       Snapshot current, List<List<KeyChange>> changesByProposal) {
     PendingChanges pending = new PendingChanges(current, List.of(), NativeSignatureScheme.INSTANCE);
     for (List<KeyChange> changes : changesByProposal) {
       // A proposal that does not apply leaves the snapshot as it is.
       var _ = pending.applyChanges(changes, index -> changes.get(index).expectedVersion());
     }
-    return describeDominant(
-            pending.getSnapshot(), member -> hasGrown(member, current, pending.getSnapshot()))
-        .values()
-        .stream()
-        .toList();
+    return pending.getSnapshot();
   }
 
   private static boolean hasGrown(WeightAnalysis.Holder member, Snapshot current, Snapshot next) {
@@ -56,9 +77,8 @@ public final class DominanceOptions {
                 .sum();
   }
 
-  private List<String> listErrors(Snapshot snapshot, Predicate<WeightAnalysis.Holder> isChecked) {
-    return describeDominant(
-            snapshot, isChecked.and(member -> !acceptedMemberIds.contains(member.id())))
+  private List<String> listErrors(Map<String, String> descriptionsByMemberId) {
+    return Maps.filterKeys(descriptionsByMemberId, id -> !acceptedMemberIds.contains(id))
         .entrySet()
         .stream()
         .map(

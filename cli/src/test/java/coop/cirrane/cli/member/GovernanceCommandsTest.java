@@ -284,6 +284,44 @@ class GovernanceCommandsTest {
     assertContains(expected, run(0, list).at("/ballots/0/warning"));
   }
 
+  private static String formatAdditionRow(String nodeId, int weight) {
+    NodeInfo node =
+        TestNetwork.createNative(1, 1, 1, 1).createNode(nodeId, "member-0", weight, "east");
+    return "membership_change,%s,\"%s\"\n"
+        .formatted(nodeId, TestNetwork.formatNodeAddition(node).replace("\"", "\"\""));
+  }
+
+  @Test
+  void warnsOfADominantMemberIfAStaleRowWouldLowerItsShare() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("rows.csv"),
+            "type,key,value,notes,expected_version\n"
+                + formatAdditionRow("second", 5)
+                + "weight_change,node-4,20,stale,7\n");
+    String errors =
+        runOffline(
+                "propose",
+                "--node=" + cluster.getUrl(0),
+                "--timeout=90s",
+                "--member-key=" + cluster.getMemberKeyFile(0),
+                "--file=" + file,
+                "--no-wait")
+            .stderr();
+    assertTrue(errors.contains("member member-0 holds 35 of the total weight 105"), errors);
+  }
+
+  @Test
+  void forecastsThatARowIsSupersededIfItGivesAThirdOnlyWithAnother() throws IOException {
+    JsonNode report =
+        proposeFile(
+            1,
+            "type,key,value\n" + formatAdditionRow("second", 3) + formatAdditionRow("third", 3),
+            "--dry-run",
+            "--accept-dominant-member=member-0");
+    assertEquals(List.of("valid", "would_be_superseded"), listColumn(report.get("rows"), "status"));
+  }
+
   @Test
   void warnsOfADominantMemberIfAnotherRowIsInvalid() throws IOException {
     NodeInfo node =

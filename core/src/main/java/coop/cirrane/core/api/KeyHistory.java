@@ -1,6 +1,7 @@
 package coop.cirrane.core.api;
 
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.proposal.ValueSchedule;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,19 @@ public record KeyHistory(List<Version> versions, @Nullable Long nextIndex) {
     IN_FORCE,
     REPLACED,
     /** It is in force at no time, because a higher version has the same or an earlier time. */
-    CANCELLED
+    CANCELLED;
+
+    /** {@code endMs} is the earliest start of a higher version, or {@link Long#MAX_VALUE}. */
+    public static Status fromPeriod(
+        long startMs, long endMs, boolean hasStarted, boolean hasEnded) {
+      if (hasStarted && !hasEnded) {
+        return IN_FORCE;
+      }
+      if (ValueSchedule.isCancelled(startMs, endMs)) {
+        return CANCELLED;
+      }
+      return hasEnded ? REPLACED : SCHEDULED;
+    }
   }
 
   /**
@@ -36,8 +49,20 @@ public record KeyHistory(List<Version> versions, @Nullable Long nextIndex) {
       String value,
       String rationale) {
     public Version withStatus(Status newStatus) {
+      return withStatus(newStatus, endMs);
+    }
+
+    public Version withStatus(Status newStatus, @Nullable Long newEndMs) {
       return new Version(
-          version, ledgerIndex, newStatus, startMs, endMs, proposalId, memberId, value, rationale);
+          version,
+          ledgerIndex,
+          newStatus,
+          startMs,
+          newEndMs,
+          proposalId,
+          memberId,
+          value,
+          rationale);
     }
   }
 }

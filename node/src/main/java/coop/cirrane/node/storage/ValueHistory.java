@@ -145,14 +145,11 @@ final class ValueHistory {
 
     /** An undated version counts at once, even if its block's time is ahead of {@code nowMs}. */
     KeyHistory.Status getStatus(KeyValue value, long nowMs) {
-      boolean isReplaced = undatedMs < Long.MAX_VALUE || datedMs <= nowMs;
-      if (!isReplaced && value.effectiveMs().orElse(0) <= nowMs) {
-        return KeyHistory.Status.IN_FORCE;
-      }
-      if (ValueSchedule.isCancelled(value.effectiveMs().orElse(value.changedMs()), getStartMs())) {
-        return KeyHistory.Status.CANCELLED;
-      }
-      return isReplaced ? KeyHistory.Status.REPLACED : KeyHistory.Status.SCHEDULED;
+      return KeyHistory.Status.fromPeriod(
+          value.effectiveMs().orElse(value.changedMs()),
+          getStartMs(),
+          value.effectiveMs().orElse(0) <= nowMs,
+          undatedMs < Long.MAX_VALUE || datedMs <= nowMs);
     }
   }
 

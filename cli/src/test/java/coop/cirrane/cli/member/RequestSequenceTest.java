@@ -1,0 +1,118 @@
+package coop.cirrane.cli.member;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coop.cirrane.cli.CommandResult;
+import coop.cirrane.node.api.ApiCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Commands that make several requests, behind a proxy that observes them. */
+class RequestSequenceTest {
+  private static ApiCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new ApiCluster(directory);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  private static JsonNode runCommand(URI url, String command) {
+    return CommandResult.runCommand(
+            List.of(command.strip().split(" +", -1)),
+            "--node=" + url,
+            "--genesis=" + cluster.getGenesisFile(),
+            "--timeout=90s")
+        .assertExitCode(0);
+  }
+
+  private static void proposeValue(String options) {
+    var _ =
+        runCommand(
+            cluster.getUrl(0),
+            "propose --value=1 --member-key=" + cluster.getMemberKeyFile(0) + options);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "a, '', ''",
+    "b, --newest-first, ''",
+    "c, '', --effective=2130-01-01",
+    "d, --until=2200-01-01, ''"
+  })
+  void historyIgnoresACommitBetweenItsEntriesAndTheirStatuses(
+      String key, String queryOption, String commitOption) throws IOException {
+    String keyOptions = " --type=dispatch_rule --key=" + key + " ";
+    for (String option : List.of("", "", "--effective=2132-01-01", "--effective=2131-01-01")) {
+      proposeValue(keyOptions + option);
+    }
+    String query = "history" + keyOptions + queryOption;
+    JsonNode expected = runCommand(cluster.getUrl(0), query);
+    AtomicBoolean hasCommitted = new AtomicBoolean();
+    try (FaultyNode proxy = new FaultyNode(cluster)) {
+      proxy.editAnswers(
+          "/v1/entries",
+          _ -> {
+            if (!hasCommitted.getAndSet(true)) {
+              proposeValue(keyOptions + commitOption);
+            }
+          });
+      assertEquals(expected, runCommand(proxy.getUrl(), query));
+    }
+    assertTrue(hasCommitted.get());
+  }
+
+  @Test
+  void historyCountsTheVersionsBeyondItsRange() {
+    String keyOptions = " --type=dispatch_rule --key=range ";
+    proposeValue(keyOptions);
+    proposeValue(keyOptions);
+    JsonNode second = runCommand(cluster.getUrl(0), "history" + keyOptions).at("/entries/1");
+    for (String range :
+        List.of(
+            "--limit=1",
+            "--newest-first --from=" + second.get("ledger_index"),
+            "--until=" + second.get("time").asText())) {
+      assertEquals(
+          List.of("replaced"),
+          runCommand(cluster.getUrl(0), "history" + keyOptions + range).findValuesAsText("status"),
+          range);
+    }
+  }
+
+  /** The current epoch needs a quorum, which a submission does not. */
+  @Test
+  void readsARationaleOfSeveralLinesWithoutTheCurrentEpoch(@TempDir Path directory)
+      throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("rows.csv"),
+            "type,key,value,rationale\ndispatch_rule,lines,1,\"first\nthe second, third, last\"");
+    AtomicInteger requestCount = new AtomicInteger();
+    try (FaultyNode proxy = new FaultyNode(cluster)) {
+      proxy.editAnswers("/v1/epochs/current", _ -> requestCount.incrementAndGet());
+      var _ =
+          runCommand(
+              proxy.getUrl(),
+              "propose --no-wait --file=" + file + " --member-key=" + cluster.getMemberKeyFile(0));
+    }
+    assertEquals(0, requestCount.get());
+  }
+}
