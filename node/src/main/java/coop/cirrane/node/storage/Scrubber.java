@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -38,6 +39,35 @@ final class Scrubber {
 
   long getRepairedBlockCount() {
     return repairedBlockCount.get();
+  }
+
+  /**
+   * Finds the runs of blocks that the manifest lists and no file covers, from the names and footers
+   * of the files. Reports the last block of each run as damaged, and returns the highest, or 0.
+   */
+  long reportLostFiles() {
+    Manifest manifest = store.getManifest();
+    NavigableSet<Long> endHeights = log.listFirstHeights();
+    endHeights.add(manifest.getContiguous().height() + 1);
+    endHeights.add(manifest.tip().height() + 1);
+    long lastLostHeight = 0;
+    for (long endHeight : endHeights) {
+      long height = endHeight - 1;
+      if (manifest.holdsBlock(height)
+          && !hasFrameOffset(height)
+          && store.getBlocks().readRecord(height) == null) {
+        lastLostHeight = height;
+      }
+    }
+    return lastLostHeight;
+  }
+
+  private boolean hasFrameOffset(long height) {
+    try {
+      return log.readPart(height, 0, 0) != null;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** Repairs the blocks whose read has failed. */

@@ -77,7 +77,8 @@ public final class StorageMaintenance implements AutoCloseable {
               .factory());
 
   private final Semaphore fetchPermits = new Semaphore(MAX_CONCURRENT_FETCH_COUNT);
-  private volatile boolean isGapHeldByPeers;
+  private volatile long lastLostHeight;
+  private volatile long confirmedHeight;
   private long gapQueryEpochNumber;
   private long nextScrubHeight;
 
@@ -103,6 +104,7 @@ public final class StorageMaintenance implements AutoCloseable {
     pruner = new HistoryPruner(storage, holders);
     verifier = new ReceiptVerifier(scheme, storage.getLatestEpoch().genesis());
     lastScrubHeight = storage.getStore().getManifest().tip().height();
+    lastLostHeight = scrubber.reportLostFiles();
     // A random start covers the whole ledger even on a node that restarts often.
     nextScrubHeight = 1 + new Random().nextLong(lastScrubHeight + 1);
   }
@@ -116,7 +118,7 @@ public final class StorageMaintenance implements AutoCloseable {
         REPAIR_INTERVAL.toMillis(),
         TimeUnit.MILLISECONDS);
     scheduleTask(Duration.ZERO, GAP_QUERY_INTERVAL, this::queryGapHolders);
-    scheduleTask(REPAIR_INTERVAL, scrubber::repairReportedBlocks);
+    scheduleTask(REPAIR_INTERVAL, this::repairReportedBlocks);
     scheduleTask(SEGMENT_SCRUB_INTERVAL, this::maintainNextSegment);
     scheduleTask(INDEX_SCRUB_INTERVAL, storage.getRocksDatabase()::verifyChecksums);
     // An early first run finishes an interrupted one, and frees space when the period was
@@ -146,11 +148,16 @@ public final class StorageMaintenance implements AutoCloseable {
   }
 
   /**
-   * Returns whether the history that this node has yet to backfill could be lost with one more
-   * node's disk. Thread-safe.
+   * Returns whether the history that this node has yet to backfill, after a checkpoint or the loss
+   * of segment files, could be lost with one more node's disk. Thread-safe.
    */
   public boolean isBackfillUrgent() {
-    return !isGapHeldByPeers && storage.getStore().getManifest().gap().isPresent();
+    return getLastMissingHeight() > confirmedHeight;
+  }
+
+  private long getLastMissingHeight() {
+    Optional<Manifest.Gap> gap = storage.getStore().getManifest().gap();
+    return Math.max(lastLostHeight, gap.isPresent() ? gap.get().checkpoint().height() : 0);
   }
 
   /**
@@ -158,12 +165,21 @@ public final class StorageMaintenance implements AutoCloseable {
    * holds for one epoch, since the next can remove the holders.
    */
   void queryGapHolders() {
-    Manifest manifest = storage.getStore().getManifest();
+    long lastHeight = getLastMissingHeight();
     long epochNumber = storage.getLatestEpoch().number();
-    if (manifest.gap().isPresent() && (!isGapHeldByPeers || epochNumber != gapQueryEpochNumber)) {
-      long lastHeight = manifest.getLastMissing().height();
+    if (lastHeight == 0) {
+      confirmedHeight = 0;
+    } else if (lastHeight > confirmedHeight || epochNumber != gapQueryEpochNumber) {
       gapQueryEpochNumber = epochNumber;
-      isGapHeldByPeers = holders.queryConfirmedHeight(lastHeight, 2) >= lastHeight;
+      confirmedHeight = holders.queryConfirmedHeight(lastHeight, 2) >= lastHeight ? lastHeight : 0;
+    }
+  }
+
+  void repairReportedBlocks() throws IOException {
+    if (!storage.getStore().getBlocks().getDamagedHeights().isEmpty()) {
+      lastLostHeight = scrubber.reportLostFiles();
+      scrubber.repairReportedBlocks();
+      lastLostHeight = scrubber.reportLostFiles();
     }
   }
 

@@ -3,6 +3,7 @@ package coop.cirrane.node.storage;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -372,6 +373,7 @@ class StorageMaintenanceTest {
     pruneAll();
     stopNode();
     startNode();
+    assertFalse(maintenance.isBackfillUrgent());
     sample.assertComplete(storage);
     scrubAll();
     assertEquals(Set.of(), storage.getStore().getBlocks().getDamagedHeights());
@@ -541,6 +543,52 @@ class StorageMaintenanceTest {
     maintenance.queryGapHolders();
     assertTrue(maintenance.isBackfillUrgent());
     sample.backfillTo(backfill, sample.getHeight());
+    assertFalse(maintenance.isBackfillUrgent());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"all", "first", "middle", "truncated", "last"})
+  void lostSegmentsAreUrgentUntilTwoThirdsConfirmThemOrTheyAreFetched(String loss)
+      throws IOException {
+    // The state then needs no block, so the node starts without any.
+    sample.chain().advanceTime(7_200_000);
+    sample.chain().commitEmptyBlock();
+    sample.chain().advanceTime(60_000);
+    sample.chain().commitEmptyBlock();
+    sample.copyTo(peerStorage.getLedger(), sample.getHeight());
+    sample.openFilledStorage(data).close();
+    List<Path> files = TestFiles.listSegments(data);
+    switch (loss) {
+      case "all" -> LedgerStorage.deleteDirectory(data.resolve(LedgerStorage.SEGMENTS_DIRECTORY));
+      case "first" -> Files.delete(files.getFirst());
+      case "middle" -> Files.delete(files.get(5));
+      case "truncated" -> TestFiles.truncateFile(files.get(5), 100);
+      default -> Files.delete(files.getLast());
+    }
+    startNode();
+    assertTrue(maintenance.isBackfillUrgent());
+    assertNotEquals(
+        new StorageMessage.HoldingResponse(sample.getHeight()),
+        new HistoryServer(storage, false)
+            .createResponse(new StorageMessage.HoldingRequest(sample.getHeight())));
+    maintenance.queryGapHolders();
+    assertFalse(maintenance.isBackfillUrgent());
+
+    stopNode();
+    hasRetention = _ -> true;
+    editResponse =
+        response ->
+            response instanceof StorageMessage.BlocksResponse
+                ? new StorageMessage.BlocksResponse(List.of())
+                : response;
+    startNode();
+    maintenance.queryGapHolders();
+    maintenance.repairReportedBlocks();
+    assertTrue(maintenance.isBackfillUrgent());
+    editResponse = UnaryOperator.identity();
+    maintenance.repairReportedBlocks();
+    assertFalse(maintenance.isBackfillUrgent());
+    assertRepaired();
     assertFalse(maintenance.isBackfillUrgent());
   }
 
