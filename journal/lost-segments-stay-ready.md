@@ -12,3 +12,4 @@ so the node fetches the run and confirms nothing after it. Until then it counts 
 **Cost.** A start reads the footer of each file. If no peer has the lost blocks, the node keeps voting but is not ready until one is restored from a backup.
 
 **Test.** `StorageMaintenanceTest.lostSegmentsAreUrgentUntilTwoThirdsConfirmThemOrTheyAreFetched`; all five cases were seen failing without the fix.
+With it, the four nodes kept the history in one run of one.

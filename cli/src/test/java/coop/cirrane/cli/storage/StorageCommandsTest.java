@@ -14,7 +14,9 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.cli.CommandResult;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.receipt.Receipt;
+import coop.cirrane.node.storage.LedgerStorage;
 import coop.cirrane.node.storage.TestFiles;
+import coop.cirrane.node.storage.segment.SegmentLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -218,9 +220,7 @@ class StorageCommandsTest {
     Files.write(segments.getLast(), Arrays.copyOf(lastSegment, 100));
     runCommand(0, "backup", "--data-dir", data, "--output", backup);
     Files.write(segments.getLast(), lastSegment);
-    // A killed backup leaves a torn file.
     Path backupFile = backup.resolve(segments.getFirst().getFileName());
-    Files.write(backupFile, Arrays.copyOf(Files.readAllBytes(backupFile), 5_000));
     JsonNode result = runCommand(0, "backup", "--data-dir", data, "--output", backup);
     assertEquals(expected.get("block_count"), result.get("block_count"));
     assertEquals(
@@ -296,6 +296,9 @@ class StorageCommandsTest {
     for (Path segment : segments) {
       Files.copy(segment, backup.resolve(segment.getFileName()));
     }
+    try (SegmentLog log = new SegmentLog(backup, LedgerStorage.MAX_SEGMENT_BYTES)) {
+      log.recover(1, 0, Long.MAX_VALUE, Long.MAX_VALUE).seal();
+    }
     runCommand(0, "backup", "--data-dir", data, "--output", backup);
     return backup;
   }
@@ -320,6 +323,39 @@ class StorageCommandsTest {
 
     runCommand(1, "backup", "--data-dir", data, "--output", backup);
     assertArrayEquals(damagedBytes, Files.readAllBytes(file));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupNeverSealsAFileThatHasLostItsEnd(boolean isTruncated) throws IOException {
+    Path backup = directory.resolve("backup");
+    runCommand(0, "backup", "--data-dir", data, "--output", backup);
+    Path file = backup.resolve(segments.getFirst().getFileName());
+    byte[] bytes = Files.readAllBytes(file);
+    byte[] prefix = Arrays.copyOf(bytes, 5_000);
+    byte[] damagedBytes = isTruncated ? prefix : Arrays.copyOf(prefix, bytes.length);
+    Files.write(file, damagedBytes);
+    Files.delete(segments.getLast());
+
+    runCommand(1, "backup", "--data-dir", data, "--output", backup);
+    assertArrayEquals(damagedBytes, Files.readAllBytes(file));
+  }
+
+  /** An interrupted backup of an earlier release leaves such a file. */
+  @Test
+  void theAcceptedPrefixOfATruncatedBackupStartsANewOne() throws IOException {
+    Path prefix = Files.createDirectories(directory.resolve("old/segments"));
+    byte[] bytes = Files.readAllBytes(segments.getFirst());
+    Files.write(
+        prefix.resolve(segments.getFirst().getFileName()),
+        Arrays.copyOf(bytes, bytes.length - 200));
+    Path backup = directory.resolve("backup");
+    JsonNode first = runCommand(0, "backup", "--data-dir", prefix.getParent(), "--output", backup);
+    assertTrue(first.get("block_count").asLong() > 0);
+    runCommand(0, "backup", "--data-dir", data, "--output", backup);
+    assertEquals(
+        runCommand(0, "audit", "--data-dir", data).get("ledger_root"),
+        runCommand(0, "audit", "--data-dir", backup).get("ledger_root"));
   }
 
   @Test

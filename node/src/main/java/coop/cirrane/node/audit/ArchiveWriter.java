@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.io.MoreFiles;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.receipt.VerificationException;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.node.disk.DurableFiles;
 import coop.cirrane.node.storage.LedgerStorage;
@@ -62,7 +63,7 @@ public final class ArchiveWriter implements Closeable {
       Map.Entry<Long, Path> lastFile = SegmentFile.listFiles(directory).lastEntry();
       long lastFileHeight = lastFile == null ? 1 : lastFile.getKey();
       if (lastFile != null) {
-        checkSealedBlocks(lastFile.getValue(), lastFileHeight);
+        checkLastFile(directory, lastFileHeight);
         Files.copy(
             lastFile.getValue(),
             staging.resolve(SegmentFile.formatName(lastFileHeight)),
@@ -92,20 +93,13 @@ public final class ArchiveWriter implements Closeable {
     }
   }
 
-  /** The recovery would cut the file at a damaged block, which is right only for a torn tail. */
-  private static void checkSealedBlocks(Path path, long firstHeight) throws IOException {
-    try (SegmentFile file = new SegmentFile(path, firstHeight)) {
-      for (long height = firstHeight; ; height++) {
-        int offset = file.readSealedOffset(height);
-        if (offset == SegmentFile.MISSING_OFFSET) {
-          return;
-        }
-        check(
-            file.readPayload(offset, height) != null,
-            "block %s in %s is damaged; move the file away to copy its blocks again",
-            height,
-            path);
-      }
+  /** The recovery would cut the file at its damage and seal it, which would hide the loss. */
+  private static void checkLastFile(Path directory, long firstHeight) throws IOException {
+    try (SegmentReader reader = new SegmentReader(directory, firstHeight)) {
+      while (reader.readNext() != null) {}
+    } catch (VerificationException e) {
+      throw new VerificationException(
+          e.getMessage() + "; move the file away to copy its blocks again");
     }
   }
 
@@ -174,7 +168,7 @@ public final class ArchiveWriter implements Closeable {
         directory);
   }
 
-  /** Seals the staged file, and moves it to the archive with any orphan of its recovery. */
+  /** Seals the staged file, and moves it to the archive. */
   private void publishStagedFile() throws IOException {
     hasIncompleteWrite = true;
     appender.seal();

@@ -162,7 +162,7 @@ final class SegmentReader implements Closeable {
       check(isIntact, "%s is damaged at offset %s, after block %s", path, offset, nextHeight - 1);
       check(
           isSealed || isDataDirectory,
-          "%s is truncated after block %s; repeat the backup or the copy, or move the files to a subdirectory '%s' to accept this prefix",
+          "%s is truncated after block %s; to accept this prefix, move the files to a subdirectory '%s'",
           path,
           nextHeight - 1,
           LedgerStorage.SEGMENTS_DIRECTORY);
