@@ -19,7 +19,6 @@ block log through a rename; it rewrote that file in place.
 **Cost.** One more sync per write to the block log. It follows the completion of that write, so it delays only a block that arrives meanwhile.
 One more sync per sync of the ledger, in the background.
 
-**Not covered.** These still depend on a peer's copy: the segment of a backfill, the unindexed blocks that a start writes again in place, and a segment page that the kernel
-writes back, and tears, while its copy is torn too. The [claim files](torn-claim-page.md) and [RocksDB](torn-manifest-page.md) had the same fault.
+**Elsewhere.** The [claim files](torn-claim-page.md), [RocksDB](torn-manifest-page.md) and [other segment writes](torn-segment-page.md) had the same fault.
 
 **Tests.** `aTornAppendLosesNoSyncedBlock` in `BlockLogTest` and `LedgerRecoveryTest`, both seen failing without the fix. With it, each four-node case served all entries in two of two runs.

@@ -83,7 +83,15 @@ public final class LastPage {
     }
   }
 
-  private static Optional<LastPage> readCopy(Path copyFile) {
+  public Path getLogFile() {
+    return logFile;
+  }
+
+  public long getEndOffset() {
+    return endOffset;
+  }
+
+  public static Optional<LastPage> readCopy(Path copyFile) {
     try {
       ByteReader reader = new ByteReader(Files.readAllBytes(copyFile));
       int version = reader.readByte();

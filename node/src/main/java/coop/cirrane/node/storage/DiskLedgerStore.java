@@ -27,6 +27,7 @@ import coop.cirrane.node.disk.StorageException;
 import coop.cirrane.node.storage.Manifest.Position;
 import coop.cirrane.node.storage.database.BufferedDatabase;
 import coop.cirrane.node.storage.database.RocksDatabase.Table;
+import coop.cirrane.node.storage.segment.PageCopyFiles;
 import coop.cirrane.node.storage.segment.SegmentLog;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -95,15 +96,21 @@ public final class DiskLedgerStore implements LedgerStore {
       long contiguousHeight = manifest.getContiguous().height();
       backfillAppender =
           log.recover(
-              0, contiguousHeight, contiguousHeight, manifest.getLastMissing().height() + 1);
+              0,
+              contiguousHeight,
+              contiguousHeight,
+              manifest.getLastMissing().height() + 1,
+              PageCopyFiles.BACKFILL);
+    } else {
+      log.deletePageCopies(PageCopyFiles.BACKFILL);
     }
     tipAppender =
         log.recover(
             manifest.getLastMissing().height() + 1,
             manifest.tip().height(),
             Long.MAX_VALUE,
-            Long.MAX_VALUE);
-    log.protectLastPage(tipAppender);
+            Long.MAX_VALUE,
+            PageCopyFiles.TIP);
     recoveredHeight = tipAppender.getNextHeight() - 1;
     if (manifest.gap().isPresent()) {
       markGapEnd();
@@ -216,7 +223,7 @@ public final class DiskLedgerStore implements LedgerStore {
     database.flush(true);
     tipAppender.skipTo(header.height() + 1);
     if (backfillAppender == null) {
-      backfillAppender = log.createAppender(contiguous.height() + 1);
+      backfillAppender = log.createAppender(contiguous.height() + 1, PageCopyFiles.BACKFILL);
     }
     // The blocks after an earlier checkpoint are now inside the gap, which a backfill rewrites.
     writeLog(() -> log.deleteFiles(contiguous.height() + 1, header.height() + 1));

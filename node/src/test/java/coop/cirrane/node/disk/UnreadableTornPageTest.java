@@ -11,6 +11,7 @@ import coop.cirrane.consensus.host.ClaimChunk;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.node.storage.TestFiles;
+import coop.cirrane.node.storage.segment.PageCopyFiles;
 import coop.cirrane.node.storage.segment.SegmentLog;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -55,8 +56,8 @@ class UnreadableTornPageTest {
       long appendRecords(Path directory, int count, Path image) throws IOException {
         try (SegmentLog log = new SegmentLog(directory, 1 << 20)) {
           log.restoreLastPage();
-          SegmentLog.Appender appender = log.recover(1, 0, Long.MAX_VALUE, Long.MAX_VALUE);
-          log.protectLastPage(appender);
+          SegmentLog.Appender appender =
+              log.recover(1, 0, Long.MAX_VALUE, Long.MAX_VALUE, PageCopyFiles.TIP);
           long loadedCount = appender.getNextHeight() - 1;
           for (int index = 0; index < count; index++) {
             appender.append(appender.getNextHeight(), writer -> writer.writeFixed(new byte[500]));

@@ -22,6 +22,7 @@ import coop.cirrane.node.storage.segment.SegmentLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +31,8 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -314,5 +317,102 @@ class LedgerRecoveryTest {
     try (LedgerStorage storage = sample.openStorage(directory)) {
       sample.assertComplete(storage);
     }
+  }
+
+  /** Appends continue during a sync, so the kernel can write a page while its copy is written. */
+  @ParameterizedTest
+  @ValueSource(longs = {3, 4, 5})
+  void aTornAppendDuringATornPageCopyLosesNoSyncedBlock(long syncedHeight) throws IOException {
+    Path data = directory.resolve("data");
+    Path image = directory.resolve("image");
+    try (LedgerStorage storage = sample.openStorage(data)) {
+      for (long height = 1; height <= syncedHeight; height++) {
+        sample.copyTo(storage.getLedger(), height);
+        storage.sync();
+      }
+      Path segmentDirectory = data.resolve(LedgerStorage.SEGMENTS_DIRECTORY);
+      Path imageDirectory = image.resolve(LedgerStorage.SEGMENTS_DIRECTORY);
+      TestFiles.copyDirectory(segmentDirectory, imageDirectory);
+      sample.copyTo(storage.getLedger(), syncedHeight + 1);
+      storage.sync();
+      try (var copies = Files.newDirectoryStream(imageDirectory, "last-page*")) {
+        for (Path copy : copies) {
+          if (Files.mismatch(copy, segmentDirectory.resolve(copy.getFileName())) >= 0) {
+            TestFiles.scramblePage(copy, 0);
+          }
+        }
+      }
+    }
+    Path segment = TestFiles.listSegments(image).getLast();
+    TestFiles.scramblePage(segment, Files.size(segment));
+    try (LedgerStorage storage = sample.openStorage(image)) {
+      assertEquals(syncedHeight, storage.getLedger().getFinalizedState().height());
+    }
+  }
+
+  /** A power loss during such a write could tear a page of synced blocks. */
+  @Test
+  void anIndexRebuildOverwritesNoSyncedBlock() throws IOException {
+    sample.openFilledStorage(directory).close();
+    LedgerStorage.deleteDirectory(directory.resolve(LedgerStorage.INDEX_DIRECTORY));
+    List<Path> links = linkSegments(directory);
+    try (LedgerStorage storage = sample.openStorage(directory)) {
+      sample.assertComplete(storage);
+    }
+    for (Path link : links) {
+      assertEquals(FileTime.fromMillis(0), Files.getLastModifiedTime(link), link.toString());
+    }
+  }
+
+  /**
+   * After a failed sync only the page cache holds the unsynced blocks, and the disk can be full.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aStartAfterACrashWritesOnlyTheUnsyncedBlocksAgain(int unsyncedCount) throws IOException {
+    Path data = directory.resolve("data");
+    Path image = directory.resolve("image");
+    try (LedgerStorage storage =
+        LedgerStorage.open(data, sample.genesis(), sample.scheme(), _ -> {})) {
+      sample.copyTo(storage.getLedger(), sample.getHeight() - unsyncedCount);
+      storage.sync();
+      TestFiles.copyDirectory(
+          data.resolve(LedgerStorage.SEGMENTS_DIRECTORY),
+          image.resolve(LedgerStorage.SEGMENTS_DIRECTORY));
+      sample.copyTo(storage.getLedger(), sample.getHeight());
+    }
+    Path segment = TestFiles.listSegments(image).getLast();
+    byte[] content = Files.readAllBytes(TestFiles.listSegments(data).getLast());
+    long unsyncedByteCount = content.length - Files.size(segment);
+    Files.write(segment, content);
+    Path link = linkSegments(image).getLast();
+
+    Path eventFile = directory.resolve("events.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileWrite").withoutThreshold().with("throttle", "off");
+      recording.start();
+      try (LedgerStorage storage = sample.openStorage(image)) {
+        sample.assertComplete(storage);
+      }
+      recording.dump(eventFile);
+    }
+    assertEquals(
+        unsyncedByteCount,
+        RecordingFile.readAllEvents(eventFile).stream()
+            .filter(event -> event.hasField("bytesWritten"))
+            .filter(event -> segment.toString().equals(event.getString("path")))
+            .mapToLong(event -> event.getLong("bytesWritten"))
+            .sum());
+    assertTrue(Files.isSameFile(link, segment));
+  }
+
+  /** Returns a hard link to each segment file, whose modification time is then 0. */
+  private static List<Path> linkSegments(Path data) throws IOException {
+    List<Path> links = new ArrayList<>();
+    for (Path segment : TestFiles.listSegments(data)) {
+      Files.setLastModifiedTime(segment, FileTime.fromMillis(0));
+      links.add(Files.createLink(data.resolve(segment.getFileName() + ".link"), segment));
+    }
+    return links;
   }
 }

@@ -686,4 +686,31 @@ class StorageMaintenanceTest {
       assertEquals(pass, maintenance.getScrubber().getRepairedBlockCount());
     }
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTornAppendLosesNoBackfilledBlock(boolean restartsBeforeBackfill) throws Exception {
+    HistoryBackfill backfill = startBackfillingNode();
+    if (restartsBeforeBackfill) {
+      stopNode();
+      startNode();
+      backfill =
+          HistoryBackfill.open(storage.getLedger(), storage.getStore()::backfill).orElseThrow();
+    }
+    sample.backfillTo(backfill, 20);
+    storage.sync();
+    Path segmentDirectory = data.resolve("segments");
+    TestFiles.copyDirectory(segmentDirectory, directory.resolve("image"));
+    stopNode();
+    TestFiles.copyDirectory(directory.resolve("image"), segmentDirectory);
+    Path segment = TestFiles.listSegments(data).reversed().get(1);
+    TestFiles.scramblePage(segment, Files.size(segment));
+
+    startNode();
+    assertTrue(storage.getLedger().readChain(20, 0).isPresent());
+    sample.backfillTo(
+        HistoryBackfill.open(storage.getLedger(), storage.getStore()::backfill).orElseThrow(),
+        sample.getHeight());
+    sample.assertComplete(storage);
+  }
 }

@@ -21,12 +21,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.OptionalInt;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -49,6 +51,8 @@ public final class SegmentLog implements Closeable {
   /** The newest files stay in the page cache. They hold 40 s of the peak, for returning peers. */
   private static final int CACHED_FILE_COUNT = 3;
 
+  private static final String TEMPORARY_FILE_NAME = "repair.tmp";
+
   private final Path directory;
   private final int maxSegmentByteCount;
   private final NavigableMap<Long, Path> files;
@@ -62,7 +66,6 @@ public final class SegmentLog implements Closeable {
   private final Queue<Path> cachedSealedPaths = EvictingQueue.create(2 * CACHED_FILE_COUNT);
   private boolean hasUnsyncedNames = true;
   private @Nullable IOException syncFailure;
-  private @Nullable Appender protectedAppender;
 
   public SegmentLog(Path directory, int maxSegmentByteCount) throws IOException {
     this.directory = Files.createDirectories(directory);
@@ -117,15 +120,27 @@ public final class SegmentLog implements Closeable {
     }
   }
 
+  /** Recovers a temporary log, whose records need not survive a torn page or a failed sync. */
+  public Appender recover(long lowestHeight, long indexedHeight, long maxHeight, long endHeight)
+      throws IOException {
+    return recover(lowestHeight, indexedHeight, maxHeight, endHeight, null);
+  }
+
   /**
    * Repairs a torn tail and returns an appender for the heights in [{@code lowestHeight}, {@code
    * endHeight}). Damage up to {@code indexedHeight} stays as a gap. Later records are kept while
    * they are consecutive and at most {@code maxHeight}. Repeating the call after a crash gives the
    * same result. Requires that no other thread uses the log.
    */
-  public Appender recover(long lowestHeight, long indexedHeight, long maxHeight, long endHeight)
+  public Appender recover(
+      long lowestHeight,
+      long indexedHeight,
+      long maxHeight,
+      long endHeight,
+      @Nullable PageCopyFiles pageCopyFiles)
       throws IOException {
-    Appender appender = createAppender(0);
+    NavigableMap<Long, Long> syncedLengths = readSyncedLengths(pageCopyFiles);
+    Appender appender = createAppender(0, pageCopyFiles);
     long nextHeight = indexedHeight + 1;
     Long startHeight = files.floorKey(indexedHeight);
     for (var entry :
@@ -163,11 +178,29 @@ public final class SegmentLog implements Closeable {
         }
       }
       appender.seal();
-      appender.reopen(firstHeight, scan, keptCount);
-      if (files.tailMap(firstHeight).size() <= MAX_UNSYNCED_FILE_COUNT) {
-        appender.rewriteFrom(Math.max(firstHeight, indexedHeight + 1));
+      // A footer after the last page copy can be unsynced too, so it is written again.
+      boolean staysSealed =
+          files.higherKey(firstHeight) != null
+              && (syncedLengths.isEmpty() || firstHeight < syncedLengths.lastKey())
+              && isSealed(firstHeight, scan, keptCount);
+      int indexedCount = Math.clamp(indexedHeight + 1 - firstHeight, 0, keptCount);
+      if (pageCopyFiles != null
+          && indexedCount < keptCount
+          && files.tailMap(firstHeight).size() <= MAX_UNSYNCED_FILE_COUNT) {
+        rewriteUnsyncedBytes(
+            firstHeight,
+            scan.offsets()[indexedCount],
+            scan.endOffsets()[keptCount - 1],
+            syncedLengths);
       }
-      sync();
+      if (staysSealed) {
+        DurableFiles.sync(entry.getValue());
+        continue;
+      }
+      appender.reopen(firstHeight, scan, keptCount);
+      sync(); // Copies the last page, which the truncation rewrites.
+      appender.truncateFile();
+      DurableFiles.sync(entry.getValue());
     }
     if (appender.getNextHeight() != nextHeight) {
       appender.seal();
@@ -177,34 +210,94 @@ public final class SegmentLog implements Closeable {
     return appender;
   }
 
-  /**
-   * Repairs the page that {@link #protectLastPage} has copied. It must precede {@link #recover}.
-   */
-  public void restoreLastPage() throws IOException {
-    LastPage.restorePage(
-        directory.resolve(LastPage.FILE_NAME),
-        (logFile, version) -> {
-          try (SegmentFile file = new SegmentFile(version, SegmentFile.parseFirstHeight(logFile))) {
-            int[] offsets = file.scan().offsets();
-            return IntStream.range(0, offsets.length)
-                .filter(index -> offsets[index] != SegmentFile.MISSING_OFFSET)
-                .boxed()
-                .collect(Collectors.toSet());
-          }
-        });
-  }
-
-  /** Makes each sync copy the page that the next record of {@code appender} rewrites. */
-  public void protectLastPage(Appender appender) throws IOException {
-    synchronized (this) {
-      protectedAppender = appender;
-      appender.hasUnsyncedRecords = true;
+  /** Returns the length up to which a page copy shows a file as synced, by first height. */
+  private NavigableMap<Long, Long> readSyncedLengths(@Nullable PageCopyFiles pageCopyFiles) {
+    NavigableMap<Long, Long> lengths = new TreeMap<>();
+    for (String name : pageCopyFiles == null ? List.<String>of() : pageCopyFiles.names) {
+      LastPage.readCopy(directory.resolve(name))
+          .ifPresent(
+              page ->
+                  lengths.merge(
+                      SegmentFile.parseFirstHeight(page.getLogFile()),
+                      page.getEndOffset(),
+                      Math::max));
     }
-    sync();
+    return lengths;
   }
 
-  public synchronized Appender createAppender(long nextHeight) {
+  /**
+   * After a failed sync in an earlier process, Linux still serves the pages from its cache, but
+   * would never write them. Synced pages are not overwritten, because that could tear them.
+   */
+  private void rewriteUnsyncedBytes(
+      long firstHeight, int startOffset, int endOffset, NavigableMap<Long, Long> syncedLengths)
+      throws IOException {
+    Path path = getPath(firstHeight);
+    if (syncedLengths.isEmpty()) {
+      Path temporaryPath = directory.resolve(TEMPORARY_FILE_NAME);
+      try (SegmentFile file = new SegmentFile(path, firstHeight)) {
+        file.copyTo(temporaryPath);
+      }
+      DurableFiles.renameFile(temporaryPath, path);
+    } else if (firstHeight >= syncedLengths.lastKey()) {
+      try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+        byte[] buffer = new byte[1 << 18];
+        long offset = Math.max(startOffset, syncedLengths.getOrDefault(firstHeight, 0L));
+        for (; offset < endOffset; offset += buffer.length) {
+          int byteCount = (int) Math.min(buffer.length, endOffset - offset);
+          file.seek(offset);
+          file.readFully(buffer, 0, byteCount);
+          file.seek(offset);
+          file.write(buffer, 0, byteCount);
+        }
+      }
+    }
+  }
+
+  /** Returns whether the file ends with the footer of its first {@code count} records. */
+  private boolean isSealed(long firstHeight, SegmentFile.Scan scan, int count) {
+    try (SegmentFile file = new SegmentFile(getPath(firstHeight), firstHeight)) {
+      return count > 0 && file.hasFooter(scan.endOffsets()[count - 1], scan.offsets(), count);
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Repairs the pages that the {@link PageCopyFiles} hold. It must precede {@link #recover}. */
+  public void restoreLastPage() throws IOException {
+    for (PageCopyFiles copyFiles : PageCopyFiles.values()) {
+      for (String name : copyFiles.names) {
+        LastPage.restorePage(directory.resolve(name), SegmentLog::scanRecordIndexes);
+      }
+    }
+  }
+
+  /** Requires that their appender has no unsynced write. */
+  public void deletePageCopies(PageCopyFiles pageCopyFiles) throws IOException {
+    for (String name : pageCopyFiles.names) {
+      Files.deleteIfExists(directory.resolve(name));
+    }
+  }
+
+  private static Set<Integer> scanRecordIndexes(Path logFile, Path version) throws IOException {
+    try (SegmentFile file = new SegmentFile(version, SegmentFile.parseFirstHeight(logFile))) {
+      int[] offsets = file.scan().offsets();
+      return IntStream.range(0, offsets.length)
+          .filter(index -> offsets[index] != SegmentFile.MISSING_OFFSET)
+          .boxed()
+          .collect(Collectors.toSet());
+    }
+  }
+
+  public Appender createAppender(long nextHeight) {
+    return createAppender(nextHeight, null);
+  }
+
+  /** Each sync copies the page that the next record rewrites to {@code pageCopyFiles}. */
+  public synchronized Appender createAppender(
+      long nextHeight, @Nullable PageCopyFiles pageCopyFiles) {
     Appender appender = new Appender();
+    appender.pageCopyFiles = pageCopyFiles;
     appender.skipTo(nextHeight);
     appenders.add(appender);
     return appender;
@@ -230,7 +323,7 @@ public final class SegmentLog implements Closeable {
   /** Atomically creates or replaces a sealed file. A null record stays missing. */
   public void replaceFile(long firstHeight, long endHeight, RecordSource source)
       throws IOException {
-    Path temporaryPath = directory.resolve("repair.tmp");
+    Path temporaryPath = directory.resolve(TEMPORARY_FILE_NAME);
     int[] offsets = new int[Math.toIntExact(endHeight - firstHeight)];
     try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(temporaryPath))) {
       int offset = 0;
@@ -303,7 +396,7 @@ public final class SegmentLog implements Closeable {
     List<RandomAccessFile> sealedFiles;
     List<RandomAccessFile> openFiles = new ArrayList<>();
     boolean syncsDirectory;
-    LastPage lastPage = null;
+    Map<Appender, LastPage> lastPages = new LinkedHashMap<>();
     synchronized (this) {
       sealedFiles = List.copyOf(unsyncedSealedFiles);
       unsyncedSealedFiles.clear();
@@ -311,8 +404,9 @@ public final class SegmentLog implements Closeable {
         if (appender.file != null && appender.hasUnsyncedRecords) {
           openFiles.add(appender.file);
           appender.hasUnsyncedRecords = false;
-          if (appender.equals(protectedAppender)) {
-            lastPage = findLastPage(appender);
+          LastPage page = appender.pageCopyFiles == null ? null : findLastPage(appender);
+          if (page != null) {
+            lastPages.put(appender, page);
           }
         }
       }
@@ -327,8 +421,8 @@ public final class SegmentLog implements Closeable {
     for (RandomAccessFile file : openFiles) {
       file.getFD().sync();
     }
-    if (lastPage != null) {
-      lastPage.writeCopy(LastPage.FILE_NAME);
+    for (var entry : lastPages.entrySet()) {
+      entry.getKey().writePageCopy(entry.getValue());
     }
     if (syncsDirectory) {
       DurableFiles.sync(directory);
@@ -372,14 +466,11 @@ public final class SegmentLog implements Closeable {
         for (RandomAccessFile file : unsyncedSealedFiles) {
           file.close();
         }
-        if (protectedAppender != null
-            && !protectedAppender.hasUnsyncedRecords
-            && unsyncedSealedFiles.isEmpty()
-            && syncFailure == null) {
-          // No write is left that could tear.
-          Files.deleteIfExists(directory.resolve(LastPage.FILE_NAME));
+        if (unsyncedSealedFiles.isEmpty() && syncFailure == null) {
+          for (Appender appender : appenders) {
+            appender.deletePageCopiesIfSynced();
+          }
         }
-        protectedAppender = null;
       }
     }
   }
@@ -392,6 +483,8 @@ public final class SegmentLog implements Closeable {
     private int count;
     private int endOffset;
     private boolean hasUnsyncedRecords;
+    private @Nullable PageCopyFiles pageCopyFiles;
+    private int pageCopyIndex;
 
     public long getNextHeight() {
       synchronized (SegmentLog.this) {
@@ -431,6 +524,7 @@ public final class SegmentLog implements Closeable {
       synchronized (SegmentLog.this) {
         if (file == null) {
           reopen(firstHeight, new SegmentFile.Scan(new int[0], new int[0]), 0);
+          truncateFile();
         }
       }
     }
@@ -473,29 +567,27 @@ public final class SegmentLog implements Closeable {
       count = keptCount;
       endOffset = Arrays.stream(scan.endOffsets(), 0, keptCount).max().orElse(0);
       file = new RandomAccessFile(path.toFile(), "rw");
-      file.setLength(endOffset);
       file.seek(endOffset);
       files.put(firstHeight, path);
       hasUnsyncedRecords = true;
       hasUnsyncedNames = true;
     }
 
-    /**
-     * Marks the pages from {@code height} on as dirty. After a failed sync in an earlier process,
-     * Linux still serves them from its cache, but would never write them.
-     */
-    private void rewriteFrom(long height) throws IOException {
-      int offset = getOffset(height);
-      if (offset != SegmentFile.MISSING_OFFSET) {
-        RandomAccessFile openFile = requireNonNull(file);
-        byte[] buffer = new byte[1 << 18];
-        for (; offset < endOffset; offset += buffer.length) {
-          int byteCount = Math.min(buffer.length, endOffset - offset);
-          openFile.seek(offset);
-          openFile.readFully(buffer, 0, byteCount);
-          openFile.seek(offset);
-          openFile.write(buffer, 0, byteCount);
-        }
+    private void truncateFile() throws IOException {
+      requireNonNull(file).setLength(endOffset);
+    }
+
+    private void writePageCopy(LastPage page) throws IOException {
+      List<String> names = requireNonNull(pageCopyFiles).names;
+      page.writeCopy(names.get(pageCopyIndex));
+      pageCopyIndex = (pageCopyIndex + 1) % names.size();
+    }
+
+    /** Follows the last append, so no write is left that could tear. */
+    private void deletePageCopiesIfSynced() throws IOException {
+      if (pageCopyFiles != null && (file == null || !hasUnsyncedRecords)) {
+        deletePageCopies(pageCopyFiles);
+        pageCopyFiles = null;
       }
     }
 
