@@ -1,0 +1,42 @@
+package coop.cirrane.node.runtime;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import coop.cirrane.node.disk.DataDirectory;
+import coop.cirrane.node.storage.SampleLedger;
+import coop.cirrane.node.storage.TestFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+
+class StartupChecksTest {
+  @Test
+  void theLedgerIdFileAppearsOnlyAfterItsContentIsSynced(@TempDir Path root) throws IOException {
+    SampleLedger sample = SampleLedger.createModelled();
+    try (DataDirectory directory = DataDirectory.lock(root)) {
+      Executable check =
+          () -> StartupChecks.checkGenesis(directory, sample.genesis(), sample.scheme());
+      Path temporaryFile = Files.createDirectory(root.resolve("ledger-id.tmp"));
+      assertThrows(IOException.class, check);
+      assertFalse(Files.exists(directory.getLedgerIdFile()));
+
+      // A full disk or a power loss can leave an empty temporary file.
+      Files.delete(temporaryFile);
+      Files.createFile(temporaryFile);
+      assertEquals(
+          List.of(temporaryFile.toString(), root.toString()),
+          TestFiles.recordSyncedPaths(root.resolve("events.jfr"), check).stream()
+              .filter(path -> path.startsWith(root.toString()))
+              .toList());
+      assertEquals(
+          sample.genesis().ledgerId().toHex(),
+          Files.readAllLines(directory.getLedgerIdFile()).getFirst());
+    }
+  }
+}
