@@ -127,7 +127,7 @@ public final class RemoteSigner implements SigningService {
       socket.connect(Addresses.resolve(address), timeoutMs);
       socket.setSoTimeout(timeoutMs);
       SignerChannel opened = new SignerChannel(tlsContext, socket, true);
-      SignerChannel.Greeting greeting = opened.receive(SignerChannel.Greeting::read);
+      SignerChannel.Greeting greeting = opened.receiveGreeting();
       Digest journalLedgerId = greeting.ledgerId().orElse(ledgerId);
       checkArgument(
           journalLedgerId.equals(ledgerId),

@@ -33,6 +33,9 @@ final class SignerChannel implements AutoCloseable {
   private static final int MAX_MESSAGE_BYTES = 64 << 20;
   static final int MAX_LIST_SIZE = 1 << 20;
 
+  /** A greeting holds the whole journal. The quotas allow 88 MB of sheets per epoch. */
+  private static final int MAX_GREETING_BYTES = 256 << 20;
+
   /**
    * The signer's first message. The node answers with the ID of its ledger.
    *
@@ -114,11 +117,18 @@ final class SignerChannel implements AutoCloseable {
             .toBytes());
   }
 
+  Greeting receiveGreeting() throws IOException {
+    return receive(MAX_GREETING_BYTES, Greeting::read);
+  }
+
   <T> T receive(Function<ByteReader, T> readMessage) throws IOException {
+    return receive(MAX_MESSAGE_BYTES, readMessage);
+  }
+
+  private <T> T receive(int maxLength, Function<ByteReader, T> readMessage) throws IOException {
     int length = input.readInt();
-    if (length < 0 || length > MAX_MESSAGE_BYTES) {
-      throw new DecodingException(
-          "message length must be in 0.." + MAX_MESSAGE_BYTES + ", got " + length);
+    if (length < 0 || length > maxLength) {
+      throw new DecodingException("message length must be in 0.." + maxLength + ", got " + length);
     }
     byte[] payload = new byte[length];
     input.readFully(payload);

@@ -1,9 +1,11 @@
 package coop.cirrane.node.signer;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertIterableEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.signing.SigningResult;
 import coop.cirrane.core.codec.CodecAssertions;
@@ -16,6 +18,7 @@ import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.node.TestSupport;
 import coop.cirrane.node.config.RemoteSignerConfig;
 import coop.cirrane.node.config.TlsKey;
+import coop.cirrane.node.disk.LargeJournalTest;
 import coop.cirrane.node.runtime.Resources;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -238,5 +241,20 @@ class RemoteSignerTest {
       CodecAssertions.assertMutationsAreRejectedOrCanonical(
           result, SigningResult::read, random, 2_000);
     }
+  }
+
+  /** One open proposal keeps the sheet of its whole batch in the journal. */
+  @Test
+  void aNodeConnectsToASignerThatHoldsAsManyFullSheetsAsTheQuotasAllow() throws IOException {
+    server.close();
+    List<JournalRecord> records = LargeJournalTest.writeFullSheets(fixture.getJournalFile(), 1);
+    fixture.startServer();
+
+    Duration timeout = Duration.ofMinutes(2);
+    RemoteSigner signer =
+        fixture.connect(
+            fixture.remoteConfig, new RemoteSigner.Timeouts(timeout, timeout, timeout, timeout));
+    assertIterableEquals(records, signer.getRecords());
+    assertTrue(sign(signer, 1).bls().isPresent());
   }
 }
