@@ -1,6 +1,7 @@
 # More ways for a torn page to destroy synced blocks
 
-**Found by** reading the fix for [the torn block page](torn-block-page.md). Each was shown on the store's files, not on a running node.
+**Found by** reading the fix for [the torn block page](torn-block-page.md). Each was shown on the store's files. An independent model-run test of storage showed the third on four real nodes:
+a torn first write of the start left all at ledger size 0. With the fix, they kept all 1,501 entries in one run of one.
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |

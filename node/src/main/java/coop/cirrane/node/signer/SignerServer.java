@@ -3,6 +3,7 @@ package coop.cirrane.node.signer;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.io.Closeables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.signing.SigningResult;
 import coop.cirrane.core.codec.DecodingException;
@@ -46,6 +47,7 @@ public final class SignerServer implements AutoCloseable {
   private final SSLContext tlsContext;
   private final LocalSigner signer;
   private final ServerSocket listener;
+  private final Thread listenerThread;
   private final Path ledgerIdFile;
   private Optional<Digest> ledgerId;
   private @Nullable SignerChannel activeChannel;
@@ -68,7 +70,8 @@ public final class SignerServer implements AutoCloseable {
       resources.close();
       throw e;
     }
-    Thread.ofPlatform().name("signer-listener").daemon().start(this::acceptConnections);
+    listenerThread =
+        Thread.ofPlatform().name("signer-listener").daemon().start(this::acceptConnections);
     LOG.info("signer listens on {}", listener.getLocalSocketAddress());
   }
 
@@ -183,5 +186,7 @@ public final class SignerServer implements AutoCloseable {
       resources.add(activeChannel);
     }
     resources.close();
+    // The port accepts connections until the blocked accept has returned.
+    Uninterruptibles.joinUninterruptibly(listenerThread);
   }
 }

@@ -21,6 +21,7 @@ import coop.cirrane.node.config.TlsKey;
 import coop.cirrane.node.disk.LargeJournalTest;
 import coop.cirrane.node.runtime.Resources;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -103,6 +104,19 @@ class RemoteSignerTest {
         () -> thread.getState() == Thread.State.TIMED_WAITING || connection.isDone());
     fixture.startServer();
     assertTrue(sign(connection.get(), 1).bls().isPresent());
+  }
+
+  @Test
+  void aClosedSignerRefusesConnections() throws IOException {
+    int port = server.getPort();
+    for (int round = 0; round < 200; round++) {
+      server.close();
+      assertThrows(
+          ConnectException.class, () -> new Socket(InetAddress.getLoopbackAddress(), port).close());
+      server = fixture.startServer();
+      // After a connection, the listener thread is blocked in accept.
+      fixture.connect(fixture.remoteConfig, WITHOUT_PROBES).close();
+    }
   }
 
   @Test
