@@ -8,7 +8,7 @@ By the code, 256 withdrawals can expire 512 MiB, or a million proposals, which i
 **Causes.**
 
 1. Only leaders applied `ExpiryBudget` to withdrawals.
-2. The load limits a block's ballots to 32 MiB and 65,536 proposals, so one such block is harmless. But a node executed each block as soon as it
+2. The load limits a block's ballots to 32 MiB and 65,536 proposals, so one such block fits into memory. But a node executed each block as soon as it
    had the parent, and its budget counted only bodies. A leader can send 12 views ahead, so small blocks could multiply that amount.
 
 **Fix.** Block validity is unchanged.

@@ -14,6 +14,6 @@ Commits stopped for about 30 s at a time, and two or three of four nodes ran out
 **Rerun**, once. With a rewritten script, on four nodes: no node exited, and the 9,600 proposals and 250 withdrawals had their entries 8.6 s after the pause.
 The ledger grew at least every 0.4 s.
 
-**Cost.** A withdrawal from an overdue batch can wait for its next resend, 1 to 4 s. Its proposal can pass meanwhile.
+**Cost.** A withdrawal from an overdue batch can wait for its next resend, 1 to 4 s. Its proposal can pass meanwhile. A leader [now keeps it](large-withdrawals.md) for its next blocks.
 
 Such a block stays valid. [A second fix](leader-expires-backlog.md) covers a faulty leader.

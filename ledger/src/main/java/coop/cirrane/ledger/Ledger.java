@@ -45,7 +45,7 @@ public interface Ledger {
 
   /**
    * Like {@link #execute}, but returns empty, before it decides any proposal, if the withdrawals of
-   * {@code block} expire more batches than those of an honest leader. The block can still be valid.
+   * {@code block} decide more than those of an honest leader. The block can still be valid.
    */
   Optional<ExecutedBlock> executeWithinExpiryLimit(LedgerState parent, Block block)
       throws InvalidBlockException;

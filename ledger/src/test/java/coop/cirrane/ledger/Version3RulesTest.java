@@ -22,6 +22,7 @@ import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -188,6 +189,24 @@ class Version3RulesTest {
     chain.advanceTime(60_000);
     BlockBuilder builder = chain.startBlock(chain.getState());
     assertTrue(withdrawals.stream().allMatch(builder::addWithdrawal));
+  }
+
+  @Test
+  void aBlockWithdrawsTwoMebibytesOfLargeProposalsAndAnySmallOnes() throws InvalidBlockException {
+    List<Withdrawal> withdrawals = new ArrayList<>();
+    for (int index = 0; index < 130; index++) {
+      int byteCount = index < 129 ? 16 << 10 : 8 << 10;
+      int minByteCount = LedgerLimits.getByteCount(chain.createProposal(DISPATCH_RULE, "key", "1"));
+      SignedProposal signed =
+          chain.createProposal(DISPATCH_RULE, "key", "1".repeat(1 + byteCount - minByteCount));
+      chain.openBatch(signed);
+      withdrawals.add(chain.network().createWithdrawal(signed));
+    }
+    BlockBuilder builder = chain.startBlock(chain.getState());
+    assertEquals(
+        List.of(withdrawals.get(128)),
+        withdrawals.stream().filter(withdrawal -> !builder.addWithdrawal(withdrawal)).toList());
+    assertTrue(isWithinExpiryLimit(builder.build()));
   }
 
   @Test

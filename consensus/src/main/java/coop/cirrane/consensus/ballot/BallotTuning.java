@@ -7,6 +7,7 @@ import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.ledger.BallotLimits;
 import coop.cirrane.ledger.Batch;
+import coop.cirrane.ledger.LedgerLimits;
 import coop.cirrane.ledger.LedgerState;
 
 /**
@@ -31,6 +32,14 @@ final class BallotTuning {
 
   /** Twice the margin with which a ballot must count. */
   private static final long EXPIRY_HORIZON_MS = 10_000;
+
+  /** A block usually records a set within this time after its signing. */
+  private static final long RECORDING_DELAY_MS = 1_000;
+
+  private static final int LOAD_PER_BACKLOG_BALLOT =
+      LedgerLimits.MAX_BATCH_BYTES
+          / BallotLimits.PROPOSAL_BYTES_PER_LOAD
+          / MAX_BACKLOG_BALLOTS_PER_BLOCK;
 
   /** Ballots on the open proposals of a batch of this age count as backlog. */
   private static final long BACKLOG_AGE_MS = 6_000;
@@ -113,10 +122,22 @@ final class BallotTuning {
         isExpiring(batch.getFirstDeadlineMs(), nextBlockTimeMs)
             ? MAX_EXPIRING_WORK_PER_BLOCK / MAX_BACKLOG_BALLOTS_PER_BLOCK
             : 1;
-    return Math.ceilDiv(sumExtraWork(batch, choices), workPerBallot)
+    return Math.max(
+            Math.ceilDiv(sumExtraWork(batch, choices), workPerBallot),
+            countExpiryBallots(batch, nextBlockTimeMs))
         + (ageMs > (choices.isRange() ? DENSE_BACKLOG_AGE_MS : BACKLOG_AGE_MS)
             ? batch.countOpenBallots(choices)
             : 0);
+  }
+
+  /**
+   * A block that records any ballot on an overdue batch expires its proposals. For a batch with
+   * extra work, 2 MiB of them count as one block's backlog.
+   */
+  private static int countExpiryBallots(Batch batch, long nextBlockTimeMs) {
+    return batch.hasExtraWork() && batch.getFirstDeadlineMs() < nextBlockTimeMs + RECORDING_DELAY_MS
+        ? batch.getLoad() / LOAD_PER_BACKLOG_BALLOT
+        : 0;
   }
 
   /**

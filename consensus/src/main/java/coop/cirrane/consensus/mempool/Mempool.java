@@ -1,5 +1,6 @@
 package coop.cirrane.consensus.mempool;
 
+import coop.cirrane.consensus.collect.FairQueue;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.protocol.OffenseKey;
@@ -11,14 +12,18 @@ import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.core.receipt.ChoiceConflict;
+import coop.cirrane.crypto.Ed25519PublicKey;
 import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.LedgerState;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -44,6 +49,12 @@ public final class Mempool {
   private final int[] addedCounts;
 
   private final Map<Digest, Withdrawal> withdrawals = new LinkedHashMap<>();
+
+  /** Those of {@link #withdrawals} that an earlier block had no space for, by member key. */
+  private FairQueue<Ed25519PublicKey, Withdrawal> deferredWithdrawals =
+      new FairQueue<>(ArrayDeque::new);
+
+  private final Set<Digest> deferredIds = new HashSet<>();
   private final Map<OffenseKey, Evidence> evidence = new LinkedHashMap<>();
   private final Map<Integer, Rejoin> rejoinsByNode = new LinkedHashMap<>();
 
@@ -127,7 +138,7 @@ public final class Mempool {
   /**
    * Moves withdrawals, evidence and rejoin records into a block, and returns whether they need it.
    */
-  public boolean takeOtherItems(BlockBuilder builder) {
+  public boolean takeOtherItems(BlockBuilder builder, LedgerState parent) {
     Arrays.fill(addedCounts, 0);
     int count = takeItems(evidence.values(), Limits.MAX_EVIDENCE_PER_BLOCK, builder::addEvidence);
     count +=
@@ -135,9 +146,39 @@ public final class Mempool {
             rejoinsByNode.values(),
             Limits.MAX_REJOINS_PER_BLOCK,
             rejoin -> builder.addRejoin(rejoin) && rejoinLimiter.isWork(rejoin));
-    count +=
-        takeItems(withdrawals.values(), Limits.MAX_WITHDRAWALS_PER_BLOCK, builder::addWithdrawal);
-    return count > 0;
+    return count + takeWithdrawals(builder, parent) > 0;
+  }
+
+  /** Each offer searches the open proposals, so it offers deferred ones only until one fails. */
+  private int takeWithdrawals(BlockBuilder builder, LedgerState parent) {
+    Iterator<Withdrawal> newItems =
+        withdrawals.values().stream()
+            .filter(item -> !deferredIds.contains(item.proposalId()))
+            .toList()
+            .iterator();
+    int count = 0;
+    boolean hasSpace = true;
+    while (count < Limits.MAX_WITHDRAWALS_PER_BLOCK) {
+      Withdrawal item;
+      if (hasSpace && !deferredWithdrawals.isEmpty()) {
+        item = deferredWithdrawals.removeTurn(1).getFirst();
+      } else if (newItems.hasNext()) {
+        item = newItems.next();
+      } else {
+        break;
+      }
+      boolean isAdded = builder.addWithdrawal(item);
+      if (isAdded || parent.checkWithdrawal(item).isPresent()) {
+        withdrawals.remove(item.proposalId());
+        deferredIds.remove(item.proposalId());
+        count += isAdded ? 1 : 0;
+      } else {
+        deferredWithdrawals.add(item.memberKey(), item);
+        deferredIds.add(item.proposalId());
+        hasSpace = false;
+      }
+    }
+    return count;
   }
 
   private static <T> int takeItems(Collection<T> pool, int maxCount, Predicate<T> addToBlock) {
@@ -151,6 +192,8 @@ public final class Mempool {
   public void clear() {
     proposals.clear();
     withdrawals.clear();
+    deferredWithdrawals = new FairQueue<>(ArrayDeque::new);
+    deferredIds.clear();
     evidence.clear();
     rejoinsByNode.clear();
   }

@@ -264,7 +264,7 @@ public final class Proposer {
       boolean isBatchDue) {
     boolean hasContent =
         ballotPool.takeAggregates(builder, parent, isLastBlock ? Long.MAX_VALUE : nowMs);
-    hasContent |= mempool.takeOtherItems(builder);
+    hasContent |= mempool.takeOtherItems(builder, parent);
     hasContent |= ballotPool.takeSets(builder, parent);
     if (!builder.isBoundary()
         && isBatchDue

@@ -50,6 +50,10 @@ final class BallotInputs {
   private static final String TOO_MANY_BATCHES =
       "the ballots exceed the batches or the load of one block";
 
+  /** Withdrawals of proposals up to this size never wait for larger ones. */
+  private static final int MAX_FREE_WITHDRAWAL_BYTES =
+      LedgerLimits.MAX_BATCH_BYTES / Limits.MAX_WITHDRAWALS_PER_BLOCK;
+
   private final ChainState parent;
   private final Overlay overlay;
   private final Admissions admissions;
@@ -77,7 +81,7 @@ final class BallotInputs {
   private final DecisionWork work;
   private long maxWork;
 
-  /** The overdue batches that only withdrawals make the block evaluate. */
+  /** Large withdrawn proposals, and the overdue batches that only withdrawals add to the block. */
   private final ExpiryBudget withdrawalBudget;
 
   private boolean hasLeaderLimits = true;
@@ -448,15 +452,11 @@ final class BallotInputs {
       return rejection.map(Rejection::message);
     }
     BatchSummary batch = location.orElseThrow().batch();
-    if (batch.open().firstDeadlineMs() < timestampMs
-        && !updatesByHeight.containsKey(batch.height())) {
-      if (withdrawalBudget.isExhausted()) {
-        if (hasLeaderLimits) {
-          return Optional.of("the withdrawals expire more batches than one block should");
-        }
-        exceedsExpiryLimit = true;
+    if (!chargeWithdrawal(batch, location.orElseThrow().position())) {
+      if (hasLeaderLimits) {
+        return Optional.of("the withdrawals decide more than one block should");
       }
-      withdrawalBudget.chargeBatch(batch);
+      exceedsExpiryLimit = true;
     }
     BatchUpdate update = registerUpdate(batch);
     if (!update.addWithdrawal(location.orElseThrow().position(), withdrawal)) {
@@ -464,6 +464,21 @@ final class BallotInputs {
     }
     withdrawals.add(withdrawal);
     return Optional.empty();
+  }
+
+  /** Returns false if the withdrawal needs {@link #withdrawalBudget}, and that is exhausted. */
+  private boolean chargeWithdrawal(BatchSummary batch, int position) {
+    boolean hasBudget = !withdrawalBudget.isExhausted();
+    int proposalByteCount = batch.getTerms().getByteCount(position);
+    if (batch.open().firstDeadlineMs() < timestampMs
+        && !updatesByHeight.containsKey(batch.height())) {
+      withdrawalBudget.chargeBatch(batch);
+    } else if (proposalByteCount > MAX_FREE_WITHDRAWAL_BYTES) {
+      withdrawalBudget.chargeBytes(proposalByteCount);
+    } else {
+      return true;
+    }
+    return hasBudget;
   }
 
   /** Has the block evaluate a batch that is not void, even if it holds no input for it. */

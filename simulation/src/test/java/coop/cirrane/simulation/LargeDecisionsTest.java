@@ -1,0 +1,83 @@
+package coop.cirrane.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.KeyChange;
+import coop.cirrane.core.proposal.SignedProposal;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Honest nodes spread the outcomes of 150 proposals of 112 KiB over blocks of a few MiB. */
+class LargeDecisionsTest extends ClusterTest {
+  private static final int PROPOSAL_COUNT = 150;
+
+  private Choice choice = Choice.BLANK;
+
+  /** Returns the common deadline. Member 1 has the last proposal, and member 0 the others. */
+  private long openBacklog() {
+    start(createOptions(1, 4).setRegionIndexes(_ -> 0).setVotePattern((_, _) -> choice));
+    String value = "1".repeat(Limits.MAX_VALUE_BYTES);
+    List<KeyChange> changes =
+        IntStream.range(0, 7)
+            .mapToObj(index -> new KeyChange(ProposalType.DISPATCH_RULE, "k" + index, value))
+            .toList();
+    long deadlineMs = cluster.getWallTimeMs() + 60_000;
+    for (int index = 1; index <= PROPOSAL_COUNT; index++) {
+      Duration lifetime = Duration.ofMillis(deadlineMs - cluster.getWallTimeMs());
+      client.submit(client.createProposal(index / PROPOSAL_COUNT, changes, "r" + index, lifetime));
+      cluster.advanceTime(Duration.ofMillis(200));
+    }
+    return deadlineMs;
+  }
+
+  private void assertMaxEntriesPerBlock(int maxCount) {
+    long previousSize = 0;
+    for (Block block : cluster.getInvariants().getBlocks()) {
+      long count = block.header().ledgerSize() - previousSize;
+      assertTrue(count <= maxCount, "a block has " + count + " entries");
+      previousSize += count;
+    }
+  }
+
+  @Test
+  void largeWithdrawalsTakeTurnsByMemberAndNeedNoResend() {
+    openBacklog();
+    List<SignedProposal> proposals = client.getProposals();
+    long nullifiedCount = cluster.getLeader().getStatus().nullifiedWindowCount();
+    cluster
+        .getLeader()
+        .execute(
+            replica ->
+                proposals.forEach(each -> replica.submitWithdrawal(client.signWithdrawal(each))));
+    cluster.advanceTime(Duration.ofMillis(900));
+
+    assertEquals(0, cluster.getInvariants().countOpenProposals());
+    assertMaxEntriesPerBlock(19);
+    proposals.forEach(proposal -> assertOutcome(Outcome.WITHDRAWN, proposal));
+    assertTrue(getEntry(proposals.getLast()).index() < 3 * 19);
+    assertEquals(nullifiedCount, cluster.getLeader().getStatus().nullifiedWindowCount());
+  }
+
+  @ParameterizedTest(name = "marginMs={0}")
+  @ValueSource(ints = {0, 100})
+  void ballotsAtTheDeadlineExpireFewBatchesPerBlock(int marginMs) {
+    long deadlineMs = openBacklog();
+    cluster.advanceTime(Duration.ofMillis(deadlineMs - marginMs - cluster.getWallTimeMs()));
+    cluster.getNodes().forEach(node -> node.setSignerDelayMs(110));
+    choice = Choice.YES;
+    getFollowers().getFirst().reevaluateBallots();
+
+    client.getProposals().forEach(proposal -> assertOutcome(Outcome.EXPIRED, proposal));
+    assertMaxEntriesPerBlock(2 * 19);
+  }
+}
