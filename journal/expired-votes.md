@@ -8,12 +8,9 @@
 A vote for any past window is held and forwarded, at a limited rate. Nobody forwards a vote that agrees with the chain, so a node that starts gets the rivals that it may have missed.
 Claims of the next epoch wait without a time limit; that part has no test.
 
-**What remains.** Both cases concern a vote that agrees with the chain, and have a `knownIssue` test in `DurableClaimTest`.
-
-| Case | Obstacle |
-| --- | --- |
-| Later blocks displace it | A collector gets 20,000 such votes a second, and any can be contradicted later. Keeping 4,096 old claims, not 512, already failed the bound of `RestoredDiskTest` on the claim log. |
-| Its only holder is paused or cut off while the rival is forwarded | Such a node sends no recovery query. Forwarding without end would make an idle cluster broadcast every lone timeout. A resend on reconnection was not tried. |
+**What remains.** Later blocks displace a vote that agrees with the chain (`DurableClaimTest.knownIssueLaterBlocksDisplaceAVoteThatAgreesWithTheChain`).
+A collector gets 20,000 such votes a second, and any can be contradicted later. Keeping 4,096 old claims, not 512, already failed the bound of `RestoredDiskTest` on the claim log.
+A holder that is paused or cut off has [its own fix](absent-holder-misses-vote.md).
 
 **Test.** Seen failing without the fix, in `DurableClaimTest`: the four cases of `aVoteMeetsARivalThatComesMinutesLater`, `aVoteReachesTheRestartedHolderOfARivalThatAgreesWithTheChain`,
 and `aVoteOfAClosedEpochIsNotForwardedForever`, whose bug came with the fix for ballots.

@@ -63,7 +63,7 @@ final class MessageRouter {
         instance
             .answerRecovery(senderIndex, query)
             .ifPresent(reply -> sendReply(context, peerId, reply));
-        claimRouter.onPeerStarted(peerId);
+        claimRouter.scheduleResend(peerId);
       }
       default -> {
         if (message.epoch() == epochNumber && senderIndex >= 0) {

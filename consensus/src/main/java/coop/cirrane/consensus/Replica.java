@@ -172,6 +172,7 @@ public final class Replica {
   public void onPeerDisconnected(String peerId) {
     ReplicaStatus status = getStatus();
     onMessage(peerId, new Message.Decline(status.epoch(), Views.getWindow(status.view())));
+    getLoop().onPeerDisconnected(peerId);
   }
 
   /** Reports that a peer's address shows another key, so that the peer may be in a later epoch. */

@@ -9,6 +9,7 @@ import coop.cirrane.consensus.evidence.ClaimExchange;
 import coop.cirrane.consensus.evidence.ClaimLimits;
 import coop.cirrane.consensus.evidence.ClaimRouter;
 import coop.cirrane.consensus.evidence.HistoryChecks;
+import coop.cirrane.consensus.evidence.LateRecordClaims;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
@@ -59,11 +60,13 @@ final class StepLoop {
                 request -> getShared().recovery.onSigningRequest(request)));
     shared = new SharedComponents(replica, journalRecords);
     committer = new Committer(shared);
+    LateRecordClaims lateRecords = new LateRecordClaims(replica, shared.claimLog);
     claimRouter =
         new ClaimRouter(
             shared.retentionClock,
             shared.claimLog,
-            new ChoiceSearches(replica, shared.outbox::addOwnEvidence),
+            lateRecords,
+            new ChoiceSearches(replica, lateRecords, shared.outbox::addOwnEvidence),
             this::createClosedExchange);
     router = new MessageRouter(shared, committer, claimRouter);
     pruner = new Pruner(replica, shared.ownBallots, shared.recovery);
@@ -73,6 +76,7 @@ final class StepLoop {
             shared.retentionClock,
             shared.claimLog,
             new ClaimLimits(),
+            lateRecords,
             shared.outbox::addOwnEvidence,
             claimRouter::onCommitted,
             () -> getInstance().getUpcomingLeaderIds());
@@ -104,6 +108,12 @@ final class StepLoop {
   void onMessage(String peerId, Message message) {
     if (replica.getFinalizedState().isSupported()) {
       runStep(() -> router.routeMessage(instance, peerId, message));
+    }
+  }
+
+  void onPeerDisconnected(String peerId) {
+    if (!isHalted) {
+      runStep(() -> claimRouter.scheduleResend(peerId));
     }
   }
 

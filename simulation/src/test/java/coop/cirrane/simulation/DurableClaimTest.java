@@ -471,13 +471,15 @@ class DurableClaimTest extends ClusterTest {
     assertProved(OffenseKind.DOUBLE_NOTARIZE);
   }
 
-  @Test
-  void aVoteReachesTheRestartedHolderOfARivalThatAgreesWithTheChain() {
+  /** The last broadcast comes after 20 s. */
+  @ParameterizedTest(name = "downSeconds={0}")
+  @ValueSource(ints = {23, 90})
+  void aVoteReachesTheRestartedHolderOfARivalThatAgreesWithTheChain(int downSeconds) {
     SimulatedNode holder = getFollowers().getFirst();
     Message rival = sendAgreeingVote(holder);
     holder.crash();
     send(cluster.getHonestNodes().getLast(), rival);
-    advanceSeconds(90);
+    advanceSeconds(downSeconds);
     assertEquals(List.of(), listOffenseKinds());
     holder.start();
     assertProved(OffenseKind.DOUBLE_NOTARIZE);
@@ -493,15 +495,25 @@ class DurableClaimTest extends ClusterTest {
     assertStillUnproved();
   }
 
-  @Test
-  void knownIssueAVoteMissesThePartitionedHolderOfARivalThatAgreesWithTheChain() {
+  /** The transport closes a connection after 30 s of silence, and may replace it at once. */
+  @ParameterizedTest(name = "reconnectsAtOnce={0}")
+  @ValueSource(booleans = {false, true})
+  void aVoteReachesThePartitionedHolderOfARivalThatAgreesWithTheChain(boolean reconnectsAtOnce) {
     SimulatedNode holder = getFollowers().getFirst();
     Message rival = sendAgreeingVote(holder);
     cluster.getNetwork().partition(List.of(holder));
-    send(cluster.getHonestNodes().getLast(), rival);
-    advanceSeconds(90);
+    SimulatedNode rivalHolder = cluster.getHonestNodes().getLast();
+    send(rivalHolder, rival);
+    advanceSeconds(30);
+    if (reconnectsAtOnce) {
+      rivalHolder.execute(replica -> replica.onPeerDisconnected(holder.getId()));
+    } else {
+      cluster.getNetwork().disconnectNode(holder);
+      advanceSeconds(60);
+    }
+    assertEquals(List.of(), listOffenseKinds());
     cluster.getNetwork().heal();
-    assertStillUnproved();
+    assertProved(OffenseKind.DOUBLE_NOTARIZE);
   }
 
   /** Sends a vote for a final block, which no certificate holds, and returns a rival. */

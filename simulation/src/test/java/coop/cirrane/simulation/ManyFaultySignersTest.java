@@ -7,6 +7,7 @@ import com.google.common.reflect.Reflection;
 import coop.cirrane.consensus.evidence.ClaimExchange;
 import coop.cirrane.consensus.evidence.ClaimLimits;
 import coop.cirrane.consensus.evidence.ClaimLog;
+import coop.cirrane.consensus.evidence.LateRecordClaims;
 import coop.cirrane.consensus.evidence.RetentionClock;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.Host;
@@ -76,7 +77,14 @@ class ManyFaultySignersTest {
     RetentionClock clock = new RetentionClock();
     log = new ClaimLog(replica, clock, Stream::empty);
     var services =
-        new ClaimExchange.Services(clock, log, new ClaimLimits(), _ -> {}, _ -> {}, List::of);
+        new ClaimExchange.Services(
+            clock,
+            log,
+            new ClaimLimits(),
+            new LateRecordClaims(replica, log),
+            _ -> {},
+            _ -> {},
+            List::of);
     for (int index = 0; index <= closedEpochCount; index++) {
       EpochContext context =
           new EpochContext(

@@ -9,6 +9,7 @@ import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.block.Block;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
@@ -16,6 +17,7 @@ import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.cluster.SimulatedNode;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -32,6 +34,8 @@ class UnrecordedChoiceTest extends ClusterTest {
 
   private Adversary adversary;
   private SignedProposal proposal;
+  private Digest openingHash;
+  private SignedProposal openProposal;
   private boolean isEvidenceSent;
 
   enum Form {
@@ -45,7 +49,9 @@ class UnrecordedChoiceTest extends ClusterTest {
         createOptions(1, 7)
             .setRulesVersion(RulesVersion.THIRD)
             .setBehavior(0, SCRIPTED)
-            .setVotePattern((index, _) -> index == 0 ? Choice.BLANK : Choice.YES));
+            .setVotePattern(
+                (index, signed) ->
+                    index == 0 || signed.equals(openProposal) ? Choice.BLANK : Choice.YES));
     adversary = new Adversary(cluster.getNode(0).getProcess());
     rotateLeaderUntil(SimulatedNode::isHonest);
     // Its replica would find the scripted signatures in the chain, and rejoin.
@@ -61,6 +67,7 @@ class UnrecordedChoiceTest extends ClusterTest {
                   || message instanceof Message.LateVote;
             });
     proposal = passProposal(ProposalType.DISPATCH_RULE, "key", "1");
+    openingHash = getDecision(proposal).openingHash();
   }
 
   @ParameterizedTest(name = "unrecorded={0}, recorded={1}")
@@ -145,6 +152,64 @@ class UnrecordedChoiceTest extends ClusterTest {
     assertProved();
   }
 
+  @ParameterizedTest(name = "unrecorded={0}, recorded={1}, restarts={2}")
+  @CsvSource({
+    "LATE_RECORD, BALLOT, false",
+    "LATE_RECORD, BALLOT, true",
+    "BALLOT, LATE_RECORD, false",
+    "BALLOT, LATE_RECORD, true"
+  })
+  void aChoiceAwaitsItsProposalsOutcomeForManyEpochs(
+      Form unrecorded, Form recorded, boolean restarts) {
+    Duration lifetime = Duration.ofMinutes(5);
+    openProposal = client.createProposal(ProposalType.DISPATCH_RULE, "open", "1", lifetime);
+    proposal = openProposal;
+    cluster.getNode(1).execute(replica -> replica.submitProposal(openProposal));
+    advanceSeconds(2);
+    openingHash =
+        cluster.getInvariants().getBlocks().stream()
+            .filter(block -> block.header().batchSize() > 0)
+            .toList()
+            .getLast()
+            .hash();
+    Message no = signChoice(unrecorded, Choice.NO, SKIPPED_SEQUENCE);
+    endEpoch();
+    recordYes(recorded);
+    send(no);
+    endEpochs(14);
+    for (int count = 0; count < 3; count++) {
+      advanceSeconds(35);
+      passProposal(ProposalType.DISPATCH_RULE, "other" + count, "1");
+    }
+    if (restarts) {
+      restartHonestNodes();
+    }
+    assertFalse(isEvidenceSent, "evidence with a late record needs the outcome");
+    assertEquals(Outcome.EXPIRED, client.waitForOutcome(openProposal, lifetime));
+    assertProved();
+  }
+
+  @Test
+  void aLateRecordMeetsARivalOfManyEpochsLater() {
+    send(signChoice(Form.LATE_RECORD, Choice.NO, SKIPPED_SEQUENCE));
+    endEpochs(14);
+    recordYes(Form.LATE_RECORD);
+    assertProved();
+  }
+
+  /** Once this bug is fixed, use {@link #assertProved}. */
+  @Test
+  @Tag("known-issue")
+  void knownIssueAnUnrecordedBallotMissesARivalOfManyEpochsLater() {
+    Message no = signChoice(Form.BALLOT, Choice.NO, SKIPPED_SEQUENCE);
+    endEpoch();
+    send(no);
+    endEpochs(14);
+    advanceSeconds(70);
+    recordYes(Form.LATE_RECORD);
+    assertNoEvidence();
+  }
+
   @ParameterizedTest
   @EnumSource
   void aRepeatedChoiceAccusesNobody(Form unrecorded) {
@@ -191,6 +256,12 @@ class UnrecordedChoiceTest extends ClusterTest {
     return submitted;
   }
 
+  private void endEpochs(int epochCount) {
+    for (int count = 0; count < epochCount; count++) {
+      endEpoch();
+    }
+  }
+
   private void endEpoch() {
     long epochNumber = getEpoch().number();
     passProposal(
@@ -202,8 +273,7 @@ class UnrecordedChoiceTest extends ClusterTest {
   private Message signChoice(Form form, Choice choice, int sequence) {
     if (form == Form.BALLOT) {
       return adversary.signSheet(
-          getEpoch().id(),
-          new Sheet(getDecision(proposal).openingHash(), ChoiceVector.create(1, _ -> choice)));
+          getEpoch().id(), new Sheet(openingHash, ChoiceVector.create(1, _ -> choice)));
     }
     return signRecord(sequence, List.of(choice));
   }

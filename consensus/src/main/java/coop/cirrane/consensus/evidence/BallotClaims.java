@@ -655,6 +655,14 @@ final class BallotClaims implements ClaimLimit.Store {
                     () -> {}));
   }
 
+  /** Returns the sets that contradict a late record on a proposal without an outcome. */
+  List<BallotSet> listIncompleteSets() {
+    return listHeld().stream()
+        .filter(held -> held.parts.stream().anyMatch(part -> part.searchProgress.isIncomplete()))
+        .map(held -> held.ballots)
+        .toList();
+  }
+
   private Optional<UnrecordedChoices> findVerifiedChoices(Part part) {
     return findVerifiedClaim(part)
         .map(

@@ -15,6 +15,7 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Compares held ballots and late records with recorded and held choices of another form or epoch,
@@ -30,6 +31,13 @@ public final class ChoiceSearches {
 
     /** The last block that may hold a rival. */
     private long changedHeight;
+
+    /** Whether the last search lacked the outcome that its evidence needs. */
+    private boolean isIncomplete;
+
+    boolean isIncomplete() {
+      return isIncomplete;
+    }
 
     void onChanged(long height) {
       changedHeight = Math.max(changedHeight, height);
@@ -56,12 +64,15 @@ public final class ChoiceSearches {
       Runnable onRecorded) {}
 
   private final ReplicaContext replica;
+  private final LateRecordClaims lateRecords;
   private final Consumer<Evidence> onEvidence;
   private final Queue<Search> queue = new ArrayDeque<>();
   private List<ClaimExchange> exchanges = List.of();
   private boolean isSearching;
 
-  public ChoiceSearches(ReplicaContext replica, Consumer<Evidence> onEvidence) {
+  public ChoiceSearches(
+      ReplicaContext replica, LateRecordClaims lateRecords, Consumer<Evidence> onEvidence) {
+    this.lateRecords = lateRecords;
     this.replica = replica;
     this.onEvidence = onEvidence;
   }
@@ -70,8 +81,9 @@ public final class ChoiceSearches {
     this.exchanges = exchanges;
     long headHeight = getHeadHeight();
     Map<String, List<Search>> searchesBySigner =
-        exchanges.stream()
-            .flatMap(exchange -> exchange.streamDueSearches(headHeight))
+        Stream.concat(
+                lateRecords.streamDueSearches(headHeight),
+                exchanges.stream().flatMap(exchange -> exchange.streamDueSearches(headHeight)))
             .sorted(Comparator.comparingLong(search -> search.progress.searchedHeight))
             .collect(
                 Collectors.groupingBy(Search::signerId, LinkedHashMap::new, Collectors.toList()));
@@ -104,6 +116,7 @@ public final class ChoiceSearches {
     long headHeight = getHeadHeight();
     var rivals = new UnrecordedChoices.Rivals(new ArrayList<>(), new ArrayList<>());
     long startMs = replica.getNowMs();
+    lateRecords.addRivals(search.signerId, rivals);
     exchanges.forEach(exchange -> exchange.addRivals(search.signerId, rivals));
     replica
         .host()
@@ -127,6 +140,7 @@ public final class ChoiceSearches {
   private void applyComparison(Search search, long headHeight, Comparison comparison) {
     comparison.evidence().forEach(onEvidence);
     search.progress.searchedHeight = Math.max(search.progress.searchedHeight, headHeight);
+    search.progress.isIncomplete = comparison.status() == UnrecordedChoices.Status.INCOMPLETE;
     switch (comparison.status()) {
       case RECORDED -> search.onRecorded.run();
       case INCOMPLETE -> search.progress.onChanged(headHeight + 1);

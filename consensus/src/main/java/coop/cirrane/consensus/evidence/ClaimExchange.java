@@ -32,7 +32,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,6 +89,7 @@ public final class ClaimExchange {
       RetentionClock clock,
       ClaimLog log,
       ClaimLimits limits,
+      LateRecordClaims lateRecords,
       Consumer<Evidence> onEvidence,
       Consumer<ExecutedBlock> onCommitted,
       Supplier<List<String>> getAggregatorIds) {}
@@ -100,7 +100,6 @@ public final class ClaimExchange {
   private final Services services;
   private final BallotClaims ballotClaims;
   private final RecentSets recentSets;
-  private final LateRecordClaims lateRecords;
   private final List<OfVote> claimsToBroadcast = new ArrayList<>();
   private final EarlyVotes earlyVotes;
 
@@ -109,7 +108,6 @@ public final class ClaimExchange {
 
   private final int[] checkedCountsBySender;
   private final int[] lateCountsBySender;
-  private final Map<Integer, Long> resendTimesMsByPeer = new HashMap<>();
   private Function<Digest, @Nullable PendingBlock> findPendingBlock;
   private int checkedClaimCount;
   private int checkedNullifyCount;
@@ -147,7 +145,6 @@ public final class ClaimExchange {
                                 .findBatch(openingHash)
                                 .map(Batch::size)));
     earlyVotes = new EarlyVotes(context, services.clock, reporter, detector, limits.votes);
-    lateRecords = new LateRecordClaims(context, services.log, limits.lateRecords);
     recentSets = new RecentSets(context, ballotClaims);
     lateCountsBySender = new int[context.getNodeCount()];
     checkedCountsBySender = new int[context.getNodeCount()];
@@ -157,12 +154,12 @@ public final class ClaimExchange {
     limits.votes.addStore(snapshot, earlyVotes.asStore());
     limits.votes.addStore(snapshot, detector.asStore());
     limits.ballots.addStore(snapshot, ballotClaims);
-    limits.lateRecords.addStore(snapshot, lateRecords);
   }
 
-  /** Removes this epoch's claims from the total limits. Nothing may use the exchange afterwards. */
+  /** Passes on the claims that outlive the exchange. Nothing may use it afterwards. */
   void close() {
     services.limits.removeEpoch(context.getEpochNumber());
+    services.lateRecords.onExchangeClosed(context.epoch, ballotClaims.listIncompleteSets());
   }
 
   /** Takes back the claims that earlier processes of this node held in this epoch. */
@@ -253,7 +250,7 @@ public final class ClaimExchange {
 
   public void onLateRecord(int senderIndex, LateBallots record) {
     if (provesChangedChoices() && senderIndex != context.selfIndex) {
-      lateRecords.addRecord(senderIndex, record);
+      services.lateRecords.addRecord(context, senderIndex, record);
     }
   }
 
@@ -262,15 +259,11 @@ public final class ClaimExchange {
   }
 
   Stream<ChoiceSearches.Search> streamDueSearches(long headHeight) {
-    return provesChangedChoices()
-        ? Stream.concat(
-            lateRecords.streamDueSearches(headHeight), ballotClaims.streamDueSearches(headHeight))
-        : Stream.empty();
+    return provesChangedChoices() ? ballotClaims.streamDueSearches(headHeight) : Stream.empty();
   }
 
   void addRivals(String signerId, UnrecordedChoices.Rivals rivals) {
     int signerIndex = context.epoch.snapshot().indexOf(signerId);
-    lateRecords.streamVerifiedRecords(signerIndex).forEach(rivals.records()::add);
     ballotClaims
         .streamVerifiedBallots(signerIndex)
         .map(set -> new UnrecordedChoices.SetOfEpoch(context.getEpochNumber(), set))
@@ -283,7 +276,6 @@ public final class ClaimExchange {
     for (LateBallots record : executed.block().getBody().lateBallots()) {
       String nodeId = executed.epoch().snapshot().getNode(record.signerIndex()).nodeId();
       int signerIndex = context.epoch.snapshot().indexOf(nodeId);
-      lateRecords.onSignerChanged(signerIndex, height);
       ballotClaims.onSignerChanged(signerIndex, height);
     }
     if (executed.epoch().number() != context.getEpochNumber()) {
@@ -307,7 +299,6 @@ public final class ClaimExchange {
   /** Returns the claims that this node holds and that {@link #logBallots} does not write. */
   Stream<ClaimRecord.Arrival> streamPendingClaims() {
     return Streams.concat(
-        lateRecords.streamArrivals(false),
         recentSets.mapSets(
             (senderIndex, shared) ->
                 createArrival(
@@ -317,10 +308,7 @@ public final class ClaimExchange {
   }
 
   Stream<ClaimRecord> streamOldRecords() {
-    return Streams.concat(
-        lateRecords.streamArrivals(true),
-        detector.streamOldRecords(),
-        ballotClaims.streamOldRecords());
+    return Streams.concat(detector.streamOldRecords(), ballotClaims.streamOldRecords());
   }
 
   boolean hasRecentSets() {
@@ -328,7 +316,7 @@ public final class ClaimExchange {
   }
 
   boolean hasRecentBallots() {
-    return hasRecentSets() || ballotClaims.hasRecentBallots() || lateRecords.hasUnsearchedRecords();
+    return hasRecentSets() || ballotClaims.hasRecentBallots();
   }
 
   /** Follows the ledger's commit, but precedes that of a boundary block. */
@@ -340,7 +328,6 @@ public final class ClaimExchange {
     services.log.addRecord(commit);
     detector.onCommitted(commit);
     recentSets.onCommitted(block.getBody());
-    block.getBody().lateBallots().forEach(lateRecords::onRecorded);
     services.onCommitted.accept(executed);
     if (block.header().closesEpoch()) {
       recentSets.passOnAllSets();
@@ -509,24 +496,20 @@ public final class ClaimExchange {
     }
   }
 
-  /**
-   * Sends a started peer the votes that it may have missed. Nobody forwards a rival that agrees
-   * with the chain, and the peer can be its only holder, unless it is a proposal.
-   */
-  void resendOldVotes(String peerId) {
+  /** Returns the number of messages. It omits proposals, whose rivals all nodes have. */
+  int resendVotes(String peerId) {
     int peerIndex = context.epoch.snapshot().indexOf(peerId);
-    Long resendMs = resendTimesMsByPeer.get(peerIndex);
-    if (peerIndex < 0 || (resendMs != null && !services.clock.hasExpired(resendMs))) {
-      return;
+    if (peerIndex < 0) {
+      return 0;
     }
-    resendTimesMsByPeer.put(peerIndex, services.clock.getTimeMs());
     List<OfVote> votes =
         detector
-            .streamOldForwardedVotes()
+            .streamForwardedVotes()
             .filter(vote -> vote.statement().kind() != VoteKind.PROPOSE)
             .toList();
-    Lists.partition(votes, Message.MAX_CLAIM_COUNT)
-        .forEach(part -> send(IntStream.of(peerIndex), part));
+    List<List<OfVote>> parts = Lists.partition(votes, Message.MAX_CLAIM_COUNT);
+    parts.forEach(part -> send(IntStream.of(peerIndex), part));
+    return parts.size();
   }
 
   /** Returns verified votes of one node, for its recovery. They fit into one message. */
@@ -567,7 +550,6 @@ public final class ClaimExchange {
     detector.prune(certificates.getCurrentWindow());
     recentSets.runMaintenance(areBallotsLate);
     ballotClaims.runMaintenance();
-    lateRecords.runMaintenance();
     if (context.isOpen() && context.isReplaying()) {
       // The blocks that remain to be replayed record nearly all of the claims.
       return;

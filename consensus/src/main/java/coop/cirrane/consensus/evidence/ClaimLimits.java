@@ -4,11 +4,9 @@ package coop.cirrane.consensus.evidence;
 public final class ClaimLimits {
   final ClaimLimit votes = new ClaimLimit(64 << 20, 0);
   final ClaimLimit ballots = new ClaimLimit(96 << 20, BallotClaims.SHARED_BUDGET_BYTES);
-  final ClaimLimit lateRecords = new ClaimLimit(32 << 20, 0);
 
   void removeEpoch(long epochNumber) {
     votes.removeEpoch(epochNumber);
     ballots.removeEpoch(epochNumber);
-    lateRecords.removeEpoch(epochNumber);
   }
 }

@@ -36,7 +36,9 @@ public final class ClaimRouter {
 
   private final RetentionClock clock;
   private final ClaimLog log;
+  private final LateRecordClaims lateRecords;
   private final ChoiceSearches searches;
+  private final VoteResends voteResends = new VoteResends();
   private final LongFunction<Optional<ClaimExchange>> createClosedExchange;
   private final NavigableMap<Long, ClosedEpoch> closedEpochs = new TreeMap<>();
   private final List<LaterClaim> laterClaims = new ArrayList<>();
@@ -49,13 +51,19 @@ public final class ClaimRouter {
   public ClaimRouter(
       RetentionClock clock,
       ClaimLog log,
+      LateRecordClaims lateRecords,
       ChoiceSearches searches,
       LongFunction<Optional<ClaimExchange>> createClosedExchange) {
     this.clock = clock;
     this.log = log;
+    this.lateRecords = lateRecords;
     this.searches = searches;
     this.createClosedExchange = createClosedExchange;
-    log.setOldRecordSource(() -> streamExchanges().flatMap(ClaimExchange::streamOldRecords));
+    log.setOldRecordSource(
+        () ->
+            Stream.concat(
+                lateRecords.streamArrivals(true),
+                streamExchanges().flatMap(ClaimExchange::streamOldRecords)));
   }
 
   /** Restores the stored claims of the epochs up to that of {@code exchange}. */
@@ -71,8 +79,18 @@ public final class ClaimRouter {
       }
     }
     exchange.restoreClaims();
-    log.drainStoredArrivals(this::routeClaims);
+    log.drainStoredArrivals(this::restoreArrival);
     routeDueClaims();
+  }
+
+  private void restoreArrival(String senderId, Message message) {
+    boolean isOld = message.epoch() < getEpochNumber() - RECENT_EPOCH_COUNT;
+    if (isOld) {
+      lateRecords.restoreOldClaim(message);
+    }
+    if (!isOld || !(message instanceof Message.LateVote)) {
+      routeClaims(senderId, message);
+    }
   }
 
   private void routeDueClaims() {
@@ -114,11 +132,13 @@ public final class ClaimRouter {
   }
 
   public void onCommitted(ExecutedBlock executed) {
+    lateRecords.onCommitted(executed);
     streamExchanges().forEach(exchange -> exchange.markChangedClaims(executed));
   }
 
-  public void onPeerStarted(String peerId) {
-    streamExchanges().forEach(exchange -> exchange.resendOldVotes(peerId));
+  /** Follows a peer's start or the loss of its connection. */
+  public void scheduleResend(String peerId) {
+    voteResends.addPeer(getCurrentExchange().context, peerId);
   }
 
   private void reopenEpoch(long epochNumber) {
@@ -179,7 +199,9 @@ public final class ClaimRouter {
       }
     }
     closedEpochs.values().forEach(closed -> closed.exchange.runMaintenance(false));
+    lateRecords.runMaintenance();
     if (!getCurrentExchange().context.isReplaying()) {
+      voteResends.runMaintenance(getCurrentExchange().context, streamExchanges().toList());
       searches.runMaintenance(streamExchanges().toList());
     }
     if (log.isCheckpointDue()) {
@@ -196,6 +218,7 @@ public final class ClaimRouter {
               exchange.logBallots();
               exchange.streamPendingClaims().forEach(pending::add);
             });
+    lateRecords.streamArrivals(false).forEach(pending::add);
     laterClaims.forEach(claim -> pending.add(claim.arrival));
     log.writeCheckpoint(pending, streamExchanges().anyMatch(ClaimExchange::hasRecentSets));
   }

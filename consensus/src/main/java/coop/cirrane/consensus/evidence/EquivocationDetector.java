@@ -473,10 +473,10 @@ public final class EquivocationDetector {
     return window.isOld && clock.hasExpired(held.retentionStartMs);
   }
 
-  /** Returns the votes that this node has forwarded, and forwards no more. They are verified. */
-  Stream<OfVote> streamOldForwardedVotes() {
+  /** Returns the votes that this node has forwarded. They are verified. */
+  Stream<OfVote> streamForwardedVotes() {
     return windows.values().stream()
-        .flatMap(window -> window.unconfirmedVotes.stream().filter(held -> isOld(held, window)))
+        .flatMap(window -> window.unconfirmedVotes.stream())
         .filter(held -> held.forwardedMs != ReplicaContext.NEVER_MS)
         .flatMap(held -> findVote(held.signerIndex, held.statement).stream());
   }

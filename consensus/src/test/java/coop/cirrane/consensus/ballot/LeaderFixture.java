@@ -4,6 +4,7 @@ import com.google.common.reflect.Reflection;
 import coop.cirrane.consensus.evidence.ClaimExchange;
 import coop.cirrane.consensus.evidence.ClaimLimits;
 import coop.cirrane.consensus.evidence.ClaimLog;
+import coop.cirrane.consensus.evidence.LateRecordClaims;
 import coop.cirrane.consensus.evidence.RetentionClock;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.Host;
@@ -59,6 +60,7 @@ final class LeaderFixture {
     context = new EpochContext(replica, epoch, new StepDelays(host, 400), _ -> {});
     pool = new BallotPool(context, chain::getState, verifiedSets::addAll);
     RetentionClock clock = new RetentionClock();
+    ClaimLog log = new ClaimLog(replica, clock, Stream::empty);
     claims =
         new ClaimExchange(
             context,
@@ -66,8 +68,9 @@ final class LeaderFixture {
             _ -> null,
             new ClaimExchange.Services(
                 clock,
-                new ClaimLog(replica, clock, Stream::empty),
+                log,
                 new ClaimLimits(),
+                new LateRecordClaims(replica, log),
                 _ -> {},
                 _ -> {},
                 List::of));

@@ -53,6 +53,7 @@ public final class Network {
   private final Map<SimulatedNode, Integer> sendDelaysMs = new HashMap<>();
   private final Map<SimulatedNode, Integer> receiveDelaysMs = new HashMap<>();
   private final Set<SimulatedNode> closedNodes = new HashSet<>();
+  private final Set<String> disconnectedIds = new HashSet<>();
   private Conditions conditions = Conditions.RELIABLE;
   private Filter filter = (_, _, _) -> true;
 
@@ -110,13 +111,23 @@ public final class Network {
     closedNodes.add(node);
   }
 
+  /** Isolates {@code node} until {@link #heal}, as in a partition that its peers have noticed. */
+  public void disconnectNode(SimulatedNode node) {
+    partition(List.of(node));
+    disconnectedIds.add(node.getId());
+  }
+
   public boolean isConnected(String nodeId) {
+    if (disconnectedIds.contains(nodeId)) {
+      return false;
+    }
     return closedNodes.isEmpty()
         || nodesById.getOrDefault(nodeId, List.of()).stream()
             .anyMatch(node -> node.isStarted() || !closedNodes.contains(node));
   }
 
   public void heal() {
+    disconnectedIds.clear();
     setFilter((_, _, _) -> true);
     setConditions(Conditions.RELIABLE);
   }
