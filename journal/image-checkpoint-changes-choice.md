@@ -14,4 +14,12 @@ the node makes no choice. A ballot that a boundary voided is cast again. A propo
 
 **Cost.** One read of the batch's ballots per such position, after any restart. Not measured. These late ballots wait for the backfill. No format changed.
 
-**Not tried.** A batch of the current epoch is not checked, since its tally shows the node's sheets. It does not show a late record in the skipped blocks.
+## A late record of the current epoch
+
+A batch of the current epoch was not checked, since its tally shows the node's sheets. But no tally shows a late record, so in a unit test the policy chose again.
+
+**Fix.** Every batch that was final at the start is checked. In the current epoch, only a proposal with a late record needs the read, unless a backfill is running.
+
+**Test.** Both cases of `aRestoredNodeKeepsItsLateRecordOnABatchOfTheCurrentEpoch` were seen failing without the fix. It was not run with real processes.
+
+**Cost.** After a start, one index lookup per decided position of those batches on which the node has no choice.

@@ -52,6 +52,7 @@ public final class BallotCaster {
   private final BlockTree tree;
   private final Recovery recovery;
   private final OwnBallots ballots;
+  private final JournalCoverage journalCoverage;
   private final SetSender sender;
   private final SetSigner signer;
   private final LateBallotSender lateSender;
@@ -100,6 +101,9 @@ public final class BallotCaster {
     this.tree = tree;
     this.recovery = recovery;
     this.ballots = ballots;
+    journalCoverage =
+        new JournalCoverage(
+            context.replica.identity().nodeId(), context.replica.ledger()::findEpoch);
     sender = new SetSender(context, tree, relay, ballots);
     signer = new SetSigner(context, tree, ballots, sender);
     lateSender = new LateBallotSender(context, ballots);
@@ -327,7 +331,7 @@ public final class BallotCaster {
   }
 
   private boolean mayHaveForgottenChoices(OwnBatch own) {
-    return !recovery.getHistory().coversAllEpochs(own.header.epochView(), own.openingHash);
+    return !journalCoverage.coversBatch(recovery.getHistory(), own.header, own.openingHash);
   }
 
   /** Keeps the policy from choosing on decided proposals. The filler is never signed. */

@@ -13,8 +13,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Searches the chain for this node's ballots on {@link AwaitingBatch#uncheckedPositions}. A
- * boundary empties the tallies, and a restored journal can lack a ballot whose block a checkpoint
- * has skipped. The policy thread owns this object.
+ * boundary empties the tallies, a late record is in none, and a restored journal can lack a ballot
+ * whose block a checkpoint has skipped. The policy thread owns this object.
  */
 final class EarlierBallotChecker {
   private static final Logger LOG = LoggerFactory.getLogger(EarlierBallotChecker.class);
@@ -78,6 +78,9 @@ final class EarlierBallotChecker {
       index.setState(batch, position, State.NONE);
       return true;
     }
+    if (!mayHaveBallotOutsideTally(batch, proposal)) {
+      return true;
+    }
     DecidedProposals.Decision decision;
     try {
       decision = decidedProposals.find(proposal.id()).orElse(null);
@@ -96,5 +99,11 @@ final class EarlierBallotChecker {
       replica.castBallots().accept(List.of(batch.createChoice(position, proposal, earlierChoice)));
     }
     return true;
+  }
+
+  private boolean mayHaveBallotOutsideTally(AwaitingBatch batch, SignedProposal proposal) {
+    return batch.openingEpoch < replica.finalizedState().get().epoch().number()
+        || replica.isBackfilling().getAsBoolean()
+        || replica.hasLateRecord().test(proposal.id());
   }
 }

@@ -50,6 +50,12 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
   /** The blank positions of batches whose block is not final. The replica thread owns it. */
   private final Map<Digest, BlankPositions> speculativeBlanks = new HashMap<>();
 
+  /**
+   * The finalized height at the first final batch. A checkpoint skipped no later block. The replica
+   * thread owns it.
+   */
+  private long firstFinalizedHeight = Long.MAX_VALUE;
+
   private volatile RuleSet rules;
   private volatile PolicyStatus status;
 
@@ -122,9 +128,8 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
 
   private void storeJournalRows(
       SigningHistory history, List<BlockHeader> unfinalizedHeaders, boolean importsCheckpoint) {
-    var batches = new UnrecordedBatches(replica, history, importsCheckpoint);
-    storedQuestions.addRows(
-        batches.listRows(replica.finalizedState().get(), unfinalizedHeaders, nodeId));
+    var batches = new UnrecordedBatches(nodeId, replica, history, importsCheckpoint);
+    storedQuestions.addRows(batches.listRows(replica.finalizedState().get(), unfinalizedHeaders));
     storedQuestions.setOpeningResolver(new OpeningResolver(replica, history, batches::findRow));
   }
 
@@ -166,7 +171,9 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
     blanks.positions.stream()
         .filter(position -> current == null || current.isDecided(position))
         .forEach(blanks.batch.decidedPositions::set);
-    if (blanks.batch.openingEpoch < finalized.epoch().number()) {
+    firstFinalizedHeight = Math.min(firstFinalizedHeight, finalized.height());
+    if (blanks.batch.openingEpoch < finalized.epoch().number()
+        || blanks.batch.height <= firstFinalizedHeight) {
       blanks.batch.uncheckedPositions.or(blanks.batch.decidedPositions);
     }
     if (!blanks.positions.isEmpty()) {

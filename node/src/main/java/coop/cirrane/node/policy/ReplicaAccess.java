@@ -40,6 +40,7 @@ import java.util.function.Supplier;
  * @param isBatchClosed whether the block at a height is final and its batch has left the state;
  *     thread-safe
  * @param readBallots returns the first page of {@link Ledger#readBallots} in an epoch; thread-safe
+ * @param hasLateRecord whether a stored block has any late record on a proposal; thread-safe
  * @param isBackfilling whether the store lacks blocks that a checkpoint skipped; thread-safe
  * @param castBallots passes choices to the replica; thread-safe
  * @param hasChoice whether the replica holds any choice on that proposal, after the earlier calls
@@ -59,6 +60,7 @@ public record ReplicaAccess(
     Function<Digest, Optional<BlockHeader>> findOpeningHeader,
     LongPredicate isBatchClosed,
     BiFunction<Long, SignerBallots, SignerBallots.Page> readBallots,
+    Predicate<Digest> hasLateRecord,
     BooleanSupplier isBackfilling,
     Consumer<List<DeferredChoice>> castBallots,
     Predicate<DeferredChoice> hasChoice,
@@ -110,6 +112,12 @@ public record ReplicaAccess(
             height <= ledger.getFinalizedState().height()
                 && ledger.findPackedBatch(height).isEmpty(),
         (epochNumber, selection) -> ledger.readBallots(epochNumber, selection, 0),
+        proposalId ->
+            store
+                .openHistory()
+                .flatMap(
+                    history -> history.findLateRow(proposalId, new ChainHistory.LateRow(0, 0, 0)))
+                .isPresent(),
         () -> Namespaces.read(store).backfill() != 0,
         castBallots,
         hasChoice,

@@ -1,6 +1,7 @@
 package coop.cirrane.node.policy;
 
 import com.google.common.collect.Streams;
+import coop.cirrane.consensus.ballot.JournalCoverage;
 import coop.cirrane.consensus.signing.SigningHistory;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
@@ -22,16 +23,21 @@ import java.util.stream.Stream;
  */
 final class UnrecordedBatches {
   private final SigningHistory history;
+  private final String nodeId;
+  private final JournalCoverage coverage;
   private final long storedHeight;
   private final boolean importsCheckpoint;
 
-  UnrecordedBatches(ReplicaAccess replica, SigningHistory history, boolean importsCheckpoint) {
+  UnrecordedBatches(
+      String nodeId, ReplicaAccess replica, SigningHistory history, boolean importsCheckpoint) {
     this.history = history;
+    this.nodeId = nodeId;
+    coverage = new JournalCoverage(nodeId, replica.findEpoch());
     this.importsCheckpoint = importsCheckpoint;
     storedHeight = replica.finalizedState().get().height();
   }
 
-  List<Row> listRows(LedgerState state, List<BlockHeader> unfinalizedHeaders, String nodeId) {
+  List<Row> listRows(LedgerState state, List<BlockHeader> unfinalizedHeaders) {
     int nodeIndex = state.epoch().snapshot().indexOf(nodeId);
     if (nodeIndex < 0 || state.needsUpgrade()) {
       return List.of();
@@ -63,7 +69,7 @@ final class UnrecordedBatches {
   private boolean isJournaled(BlockHeader header) {
     Digest openingHash = header.computeHash();
     return history.findAllChoices(openingHash).isPresent()
-        && history.coversAllEpochs(header.epochView(), openingHash);
+        && coverage.coversBatch(history, header, openingHash);
   }
 
   /**

@@ -112,6 +112,38 @@ class CheckpointChoicesTest {
         List.of(Choice.BLANK, Choice.NO, Choice.YES, Choice.ABSTAIN), listBallots(proposals));
   }
 
+  /** A late record leaves the tally blank. During a backfill, the index can lack it too. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoredNodeKeepsItsLateRecordOnABatchOfTheCurrentEpoch(boolean isBackfilling)
+      throws IOException {
+    List<SignedProposal> proposals = fixture.createProposals(3);
+    Digest openingHash = fixture.commitBatch(proposals);
+    fixture.chain.vote(openingHash, "yy-", 1, 2, 3);
+    SignedProposal first = proposals.getFirst();
+    fixture.decisions.put(
+        first.id(),
+        new DecidedProposals.Decision(
+            openingHash, 0, first.proposal().deadlineMs(), false, Choice.BLANK, true));
+    if (isBackfilling) {
+      fixture.isHistoryMissing = true;
+      fixture.areDecisionsUnavailable = true;
+      restartWithAbstainPolicy();
+    }
+    var record =
+        fixture.network.signLateBallots(
+            fixture.chain.getState().epoch(), 0, 0, first.id(), Choice.NO);
+    fixture.chain.commitBlock(builder -> assertTrue(builder.addLateBallots(record)));
+    fixture.isHistoryMissing = false;
+    fixture.areDecisionsUnavailable = false;
+    if (!isBackfilling) {
+      restartWithAbstainPolicy();
+    }
+    fixture.advanceTime(6_000);
+
+    assertEquals(List.of(Choice.BLANK, Choice.ABSTAIN, Choice.ABSTAIN), listBallots(proposals));
+  }
+
   /**
    * Starts without the opening header of a closed batch. The journal holds {@code signed} on its
    * first proposal, and no choice on its second.

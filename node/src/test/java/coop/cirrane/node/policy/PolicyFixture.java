@@ -164,6 +164,7 @@ final class PolicyFixture implements AutoCloseable {
                         : real.findOpeningHeader().apply(openingHash),
                 real.isBatchClosed(),
                 real.readBallots(),
+                real.hasLateRecord(),
                 () -> isHistoryMissing,
                 real.castBallots(),
                 real.hasChoice(),
