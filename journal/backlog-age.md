@@ -10,7 +10,7 @@ leaders. One block held 5,600 ballots in place of about 2,048.
 **Cost.** Not measured.
 
 The new ID is in effect a new seed for every simulation. The scripted tests and the planted faults keep their genesis of version 2, and so their seeds; the random
-scenarios use version 3. With version 3 throughout, six more cases failed, and were not diagnosed here:
+scenarios use version 3. With version 3 throughout, six more cases failed, and were [diagnosed later](changed-tests-review.md#rules-version-3):
 
 | Test | Result |
 | --- | --- |

@@ -10,4 +10,7 @@ counts positions. The operator's routes wait only for batches that this process 
 
 **Tests.** Seen failing without the fix: both tests of `BacklogOrderTest`.
 
-**Cost.** Recent batches get half of the visits. Speed was not measured. A backlog whose deadlines all fall within its own walk can still expire.
+**Cost.** Recent batches get half of the visits. Speed was not measured.
+
+**Still open.** A backlog whose deadlines all fall within its own walk can still expire. In the simulator, 375 of 7,000 proposals that were submitted 60 ms apart did, with a boundary under 6 s before their one deadline
+(`CarriedBacklogTest` has 8,000). A faster walk would only move that bound, and was not tried. A fix needs ballots that outlast a boundary, which changes signed bytes.

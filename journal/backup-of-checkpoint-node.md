@@ -12,4 +12,5 @@
 
 **Real processes**, one run. All three commands exited with 1 and named the missing blocks.
 
-**Limit.** After a crash between the checkpoint's write and the file's creation, the file is missing until the next start.
+**Limit.** After a crash between the checkpoint's write and the file's creation, the file is missing until the next start. By reading, a backup then equals one from just before
+the checkpoint, and the node has neither voted on that state nor served it.

@@ -16,6 +16,6 @@ The change was not merged; smaller fixes followed for [expiry](expired-ballots.m
 | --- | --- |
 | A rejoin after both choices | The state keeps only a node's last rejoin of an epoch, so a fix changes the state hash. An offender could also rejoin before its second choice. |
 | A late record before the opening | Within an epoch, only the search must change. Across epochs, the rules must. |
-| A node's leaked retired keys accuse it | Such a forgery looks like real evidence that comes late, which never expires. It was not reproduced. |
+| A node's leaked retired keys accuse it | Such a forgery looks like real evidence that comes late, which never expires. It is [reproduced, and open](retired-keys-accuse-node.md). |
 
 **Tests.** The `knownIssue` tests of `DurableClaimTest`, `ChangedChoiceTest` and `ChoiceConflictTest`.

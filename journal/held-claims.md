@@ -59,7 +59,7 @@ only before forwarding, without naming the sender, would let one node put 100,00
 the sender opened a new way to hide: relay a real set first, then forge, and the real set goes too, since its second copy was dropped
 as a duplicate. A copy from a second sender therefore causes a check. Neither alternative was built or measured.
 
-Forged sets that fit still fill every signer's budgets for up to the retention period when they come in `Claims`, and the heap use of a
+Until [a later fix](forged-sets-fill-budgets.md), forged sets that fit filled every signer's budgets for up to the retention period when they came in `Claims`, and the heap use of a
 part on an unknown batch is about three times its charge. Hundreds of faulty signers can still take many turns with valid sets.
 
 ## Conflicts that only the chain holds

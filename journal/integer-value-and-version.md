@@ -11,4 +11,5 @@ bytes are those of the earlier bug, so the file stays refused, and the changelog
 
 **Test.** `ProposalFileTest.readsAnIntegerValueAndVersionThatCannotBeOneNumber`. Three cases failed without the fix, and one covers the upgrade step.
 
-**Cost.** A row that has both a split number and an omitted version cell before its text is misread, as in the last release.
+**Still open.** A row that has both a split number and an omitted version cell before its text is misread, as in the last release (`knownIssueASplitNumberFillsAnOmittedVersionCell`).
+Its bytes are those of the valid row above, so refusing one refuses the other. It passes only if the key has exactly that version.

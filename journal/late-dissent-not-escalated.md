@@ -12,7 +12,7 @@ proposal's deadline.
 
 **Fix.** A set with an unrecorded `no` or `abstain` is escalated too, once an honest leader would no longer hold it back.
 
-**Tests.** Seen failing without the fix: `LateBallotTest.aFaultyLeaderCannotOmitLateDissent` and
+**Tests.** Seen failing without the fix: `LateBallotTest.aFaultyLeaderCannotOmitALateChoice` and
 `lateDissentNearItsDeadlineReachesAnIdleLeaderThroughTheOtherNodes`. `PlantedFaultTest.lettingALeaderOmitALateNoIsCaught` requires `LOST_BALLOT`.
 
 Three tests of late records needed a `no` to miss its batch, which it now reached. Two of them also drop escalated sets, with the same

@@ -11,7 +11,7 @@ on the proposal. No offense entry followed.
 
 **Cost.** Index version 3. Each lookup of a late record takes a second seek, for the rows of version 2, and pruning no longer deletes those.
 
-**Open.** The same test found two more choices that are never compared with a counted ballot. No reader shows either of them, and no fix has been tried.
+**Related.** The same test found two more choices that were never compared with a counted ballot. No reader shows either of them.
 
-- One of another epoch, or a late record, that reaches no block: `ChangedChoiceTest.knownIssueAnUnrecordedChoiceOfAnotherEpochLeavesNoProof`.
+- One of another epoch, or a late record, that reaches no block, since [fixed](unrecorded-changed-choice.md).
 - A late record from before the proposal's opening, since [fixed within an epoch](late-record-before-opening.md).

@@ -16,5 +16,8 @@ strength. Backup collectors serve only a zone that has connected nodes, so a reg
 **Test.** `LightNodesDownTest`, with 300 simulated nodes. The mean latency was 198 to 217 ms. Without the knowledge of connections it was
 609 and 988 ms for two seeds, and the third had no decision for 30 s.
 
-**Cost.** A few lookups per vote and block. Nodes that stay connected and silent still cause the waits, for up to 30 s if they are
-paused, and without a limit if they are faulty and answer pings.
+**Cost.** A few lookups per vote and block.
+
+**Still open.** Nodes that stay connected and silent still cause the waits, for up to 30 s if they are
+paused, and without a limit if they are faulty and answer pings. With 292 such nodes of 300, the simulated mean latency was 751 and 1,428 ms for two seeds
+(`knownIssueStepsWaitForConnectedCollectorsAndRelaysThatAreSilent`). No sign of life shows that a node will do its role, so a fix must change how the roles are drawn. None was tried.

@@ -23,7 +23,7 @@ It has no faulty leader. A node that voted and is down after the boundary does n
 | Two processes use one key, and the first was paused | Peers cannot tell a paused process from a dead one. They must accept a restart, and the first can sign when it resumes, before any message reaches it. |
 | `recover --new-ledger` after a lost volume | A node that reaches no holder of its signatures sees exactly what it sees in a new ledger. |
 | A fork of different views names no offender | It needs over a third of faulty weight. A proof would need the nullifications of all past views. Storing them is possible, and was not built. |
-| A torn sector damages synced journal lines | That breaks the assumption on disks. It is [reproduced, and open](torn-journal-sector.md). |
+| A torn sector damages synced journal lines | That breaks the assumption on disks. It is [reproduced, and fixed](torn-journal-sector.md). |
 
 ## Statements that stay weaker
 

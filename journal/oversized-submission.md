@@ -11,8 +11,8 @@ of leader, and lost them.
 "message has 15018954 bytes". The simulator already checked the limit, but no test filled a queue with large proposals.
 
 **Real processes**, one run each. The case and its control pass. A backlog at 21 nodes closed no connection, but by arithmetic about 200
-senders can still exceed a leader's 48 MiB for incomplete frames.
+senders could still exceed a leader's 48 MiB for incomplete frames.
 
 **Cost.** More frames where proposals average over 1 KiB. Not measured. No format changes.
 
-**Still open.** The proposals in flight to a leader are limited by count alone, so one member's large proposals can starve another's.
+**Related.** Later fixes limit [the bytes in flight to a leader](backlog-resend.md), and [each member's share](flood-starves-member.md).

@@ -15,7 +15,7 @@ string tariff. The reader had been built to accept what spreadsheets write, and 
 | Split number | Count cells: the split row can have exactly as many as the header | An integer before a cell of digits is an error, unless that column holds numbers and no row omits a cell |
 | Text among numbers | Refuse all bare text: `summer` as a dispatch rule is documented. Compare the whole column: one file can hold rules and tariffs. | An error if another row of the same type is a number, or if the text is a near-number or a placeholder |
 
-One case stays open: `0,15` directly before an `expected_version` column, in a file whose rows all have every cell, reads as value 0 at
+One case stayed open until [a later fix](misread-tables.md): `0,15` directly before an `expected_version` column, in a file whose rows all have every cell, reads as value 0 at
 version 15. It commits only if the key has exactly that version. Refusing it would refuse `100,3` as well.
 
 ## Check

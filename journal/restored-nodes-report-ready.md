@@ -12,4 +12,4 @@ votes, since [waiting for that view can halt the ledger](restart-permission.md#a
 
 **Real processes**, one run each. The case and its control pass.
 
-**Cost.** Not measured. A gap above the floor is not reported. The floor follows the last synced window, or lags by one window per 512 journaled batches.
+**Cost.** Not measured. Only [a failed read barrier](restored-cluster-status.md) shows a gap above the floor. The floor follows the last synced window, or lags by one window per 512 journaled batches.

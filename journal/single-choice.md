@@ -33,8 +33,8 @@ case by itself.
 | A ledger of rules version 1 has just passed a boundary, which voids its batches, and the journal releases them. The upgrade then carries them over. The random seeds found this. | The journal releases nothing until the upgrade. What release 0.1.0 has dropped counts as lost. |
 | The operator votes late on a proposal on which the node's ballot was recorded only in an epoch before the deciding one. | The check for a late vote reads all those epochs. |
 
-Two cases remain, and neither puts two choices into the ledger. A ballot on a block that never becomes final binds nothing.
-And once a batch has closed, the operator may vote late on a proposal whose automatic ballot was signed and never recorded.
+Two cases remained, and neither puts two choices into the ledger. A ballot on a block that never becomes final binds nothing.
+And once a batch has closed, the operator could vote late on a proposal whose automatic ballot was signed and never recorded. The journal now [keeps that choice](restart-drops-late-ballots.md).
 
 ## Checks
 

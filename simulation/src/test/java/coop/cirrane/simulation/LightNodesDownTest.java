@@ -6,6 +6,8 @@ import coop.cirrane.simulation.cluster.ClusterOptions;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -17,6 +19,19 @@ class LightNodesDownTest extends ClusterTest {
   @ParameterizedTest(name = "seed {0}, {1} running nodes")
   @CsvSource({"1, 8", "2, 8", "3, 20"})
   void noStepWaitsForADisconnectedCollectorOrRelay(long seed, int runningCount) {
+    // In simulated time, a decision takes less than one timeout on average.
+    long meanLatencyMs = measureMeanLatencyMs(seed, runningCount, /* closesConnections= */ true);
+    assertTrue(meanLatencyMs < 400, meanLatencyMs + " ms");
+  }
+
+  @Test
+  @Tag("known-issue")
+  void knownIssueStepsWaitForConnectedCollectorsAndRelaysThatAreSilent() {
+    long meanLatencyMs = measureMeanLatencyMs(1, 8, /* closesConnections= */ false);
+    assertTrue(meanLatencyMs >= 400, "once this bug is fixed, expect under 400 ms");
+  }
+
+  private long measureMeanLatencyMs(long seed, int runningCount, boolean closesConnections) {
     List<Integer> weights =
         IntStream.range(0, NODE_COUNT)
             .mapToObj(
@@ -28,7 +43,9 @@ class LightNodesDownTest extends ClusterTest {
     start(new ClusterOptions(seed, weights));
     for (SimulatedNode node : cluster.getNodes().subList(runningCount, NODE_COUNT)) {
       node.crash();
-      cluster.getNetwork().closeConnections(node);
+      if (closesConnections) {
+        cluster.getNetwork().closeConnections(node);
+      }
     }
 
     long startMs = cluster.getWallTimeMs();
@@ -36,8 +53,6 @@ class LightNodesDownTest extends ClusterTest {
       assertProposalPasses();
       advanceSeconds(1);
     }
-    // In simulated time, a decision takes less than one timeout on average.
-    long meanLatencyMs = (cluster.getWallTimeMs() - startMs) / PROPOSAL_COUNT - 1_000;
-    assertTrue(meanLatencyMs < 400, meanLatencyMs + " ms");
+    return (cluster.getWallTimeMs() - startMs) / PROPOSAL_COUNT - 1_000;
   }
 }

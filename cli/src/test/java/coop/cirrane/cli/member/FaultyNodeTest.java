@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -278,6 +280,28 @@ class FaultyNodeTest {
         () ->
             runQuery(joinUrlsWithTwoFaultyNodes(), "keys --prefix=price")
                 .contains("\"value\":\"666\""));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "FORGE, history --type=dispatch_rule --key=price, \"cancelled\"",
+    "FORGE, propose --type=dispatch_rule --key=price --value=1 --dry-run, current_version\\W+6",
+    "REFUSE, propose --type=dispatch_rule --key=price --value=1 --dry-run, a false refusal"
+  })
+  void knownIssueTwoFaultyNodesConfirmAnotherFalseAnswer(
+      Fault fault, String command, String expectedPattern) {
+    faultyNode.setFault(fault);
+    String keyOption =
+        command.startsWith("propose") ? " --member-key=" + cluster.getMemberKeyFile(0) : "";
+    TestSupport.waitUntil(
+        "the command prints the false answer; if it no longer does, invert this test",
+        () -> {
+          CommandResult result =
+              runCommand(
+                  joinUrlsWithTwoFaultyNodes(), (Object[]) (command + keyOption).split(" ", -1));
+          return result.exitCode() != 3
+              && Pattern.compile(expectedPattern).matcher(result.stdout() + result.stderr()).find();
+        });
   }
 
   @Test

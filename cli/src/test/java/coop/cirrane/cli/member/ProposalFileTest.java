@@ -252,6 +252,17 @@ class ProposalFileTest {
     assertEquals(3, proposal.get("expected_version").longValue());
   }
 
+  /** The author meant the price 2,15 without a version. */
+  @Test
+  void knownIssueASplitNumberFillsAnOmittedVersionCell() throws IOException {
+    signFile(
+            "a.csv",
+            "type,key,value,expected_version,rationale\ntariff_parameter,a,2,15,Higher costs")
+        .assertExitCode(0);
+    JsonNode proposal = Json.readFile(directory.resolve("signed.jsonl"), JsonNode.class);
+    assertEquals("2", proposal.get("value").asText(), "once this bug is fixed, expect a refusal");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
