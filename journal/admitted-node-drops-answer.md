@@ -7,5 +7,6 @@
 **Fix.** `JournalCoverage` requires the journal only from the first epoch whose snapshot has the node's ID. An earlier holder of that ID still counts, since it may be the same node with other keys.
 
 **Test.** The case of `AdmittedVoterTest` with an intact journal was seen failing without the fix. The other requires that a lost journal still prevents the question.
+In one rerun with real processes, the `no` was recorded.
 
 **Cost.** For a batch that the journal does not cover from its opening, one epoch lookup per epoch before the admission, which is cached.
