@@ -1,4 +1,4 @@
-# Connections do not exhaust a node's file descriptors (refuted)
+# Strangers do not exhaust a node's file descriptors (refuted)
 
 **Suspected** after a node whose limit of open files was lowered to 3 [stopped at a write of its claims](dial-never-retried.md). A failed write stops a node, as intended.
 The question was whether clients or peers can cause one.
@@ -11,6 +11,4 @@ entries, and a member submitted proposals. The idle node had 34 descriptors, bef
 | 1,024 | 182,000 | 427 | No `EMFILE`; ready afterwards |
 | 16,384 | 110,000 | 4,781 | The same |
 
-**Bounds.** `FileDescriptors` gives each listener a share of the limit, and reserves 640 descriptors and two per node. Peers with known keys were not run.
-By the code, a node's key holds at most five connections for more than 200 ms, and a retired or guest key four. That fits the 65,536 of the systemd unit.
-With a limit near the minimum that the node accepts, many faulty peers together with full listeners could exceed the reserve.
+**Bounds.** `FileDescriptors` gives each listener a share of the limit. [Peers with known keys](peers-exhaust-descriptors.md) could exceed their reserve.

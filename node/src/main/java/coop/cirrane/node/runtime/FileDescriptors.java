@@ -13,6 +13,12 @@ public final class FileDescriptors {
   /** The index's 256 table files, the logs, the JVM's own files and the webhook's connections. */
   private static final int RESERVED_COUNT = 640;
 
+  /**
+   * A faulty node can hold a current and a draining connection, both as a peer and as a bootstrap
+   * guest, one that awaits the duplicate check, and this node's unanswered dial.
+   */
+  private static final long MAX_CONNECTIONS_PER_NODE = 6;
+
   private static final int MIN_SHARE = 64;
   private static final long LIMIT =
       ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
@@ -29,7 +35,7 @@ public final class FileDescriptors {
   }
 
   public static void checkLimit(int nodeCount) {
-    long minLimit = RESERVED_COUNT + 2L * nodeCount + 2 * MIN_SHARE;
+    long minLimit = RESERVED_COUNT + MAX_CONNECTIONS_PER_NODE * nodeCount + 2 * MIN_SHARE;
     checkArgument(
         LIMIT >= minLimit,
         "the limit of open files is %s, and a ledger of %s nodes needs at least %s; raise it with `ulimit -n` or LimitNOFILE",
@@ -38,8 +44,10 @@ public final class FileDescriptors {
         minLimit);
   }
 
-  /** Two nodes that dial each other briefly have two connections. */
   static int computeListenerShare(long limit, int nodeCount) {
-    return Math.clamp((limit - RESERVED_COUNT - 2L * nodeCount) / 2, MIN_SHARE, Integer.MAX_VALUE);
+    return Math.clamp(
+        (limit - RESERVED_COUNT - MAX_CONNECTIONS_PER_NODE * nodeCount) / 2,
+        MIN_SHARE,
+        Integer.MAX_VALUE);
   }
 }

@@ -8,8 +8,8 @@ import org.junit.jupiter.api.Test;
 class FileDescriptorsTest {
   @Test
   void bothListenersTogetherLeaveDescriptorsForStorageAndPeers() {
-    assertEquals(188, FileDescriptors.computeListenerShare(1_024, 4));
-    assertEquals(1_128, FileDescriptors.computeListenerShare(4_096, 600));
+    assertEquals(180, FileDescriptors.computeListenerShare(1_024, 4));
+    assertEquals(1_976, FileDescriptors.computeListenerShare(8_192, 600));
     assertThrows(
         IllegalArgumentException.class, () -> FileDescriptors.checkLimit(Integer.MAX_VALUE));
   }
