@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.common.collect.Lists;
 import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
@@ -341,6 +342,50 @@ class DurableClaimTest extends ClusterTest {
     assertProved(kind);
   }
 
+  @ParameterizedTest(name = "closedEpochCount={0}, viewOffset={1}")
+  @CsvSource({"0, 96", "1, 20"})
+  void proposalsForAViewThatTheEpochNeverReachesMeet(int closedEpochCount, int viewOffset) {
+    EpochId epochId = getEpoch().id();
+    closeEpochs(closedEpochCount);
+    long view =
+        viewOffset
+            + cluster.getInvariants().getBlocks().stream()
+                .filter(block -> block.header().closesEpoch())
+                .map(Block::view)
+                .findFirst()
+                .orElse(cluster.getLeader().getStatus().view());
+    for (SimulatedNode holder : listNonAggregators().subList(0, 2)) {
+      Statement statement = new Statement(VoteKind.PROPOSE, view, adversary.drawDigest());
+      var signature =
+          adversary.process().getKeys().ed25519().sign(statement.toSignedBytes(epochId));
+      SignedClaim claim = new SignedClaim.OfVote(statement, new Attestation.Single(0, signature));
+      send(holder, new Message.Claims(0, List.of(claim)));
+    }
+    assertProved(OffenseKind.DOUBLE_PROPOSE);
+  }
+
+  @ParameterizedTest(name = "isPaddingSigned={0}")
+  @ValueSource(booleans = {false, true})
+  void claimsOfOtherOldEpochsDoNotHideABallot(boolean isPaddingSigned) {
+    Message conflicting = signConflictWithChain();
+    List<Message> padding = new ArrayList<>();
+    for (int count = 0; count < 4; count++) {
+      closeEpochs(1);
+      padding.add(
+          isPaddingSigned
+              ? signBallot(getEpoch().id(), adversary.drawDigest(), Choice.YES)
+              : new Message.Claims(getEpoch().number(), List.of()));
+    }
+    closeEpochs(9);
+    advanceSeconds(90);
+    SimulatedNode holder = getFollowers().getFirst();
+    padding.forEach(message -> send(holder, message));
+    send(holder, conflicting);
+    // An exchange with a ballot stays for the retention period.
+    advanceSeconds(isPaddingSigned ? 30 : 0);
+    assertProved(OffenseKind.CONFLICTING_BALLOTS);
+  }
+
   @Test
   void aForgedEarlyVoteAccusesNobody() {
     Epoch epoch = getEpoch();
@@ -516,13 +561,45 @@ class DurableClaimTest extends ClusterTest {
     assertProved(OffenseKind.DOUBLE_NOTARIZE);
   }
 
-  /** Sends a vote for a final block, which no certificate holds, and returns a rival. */
-  private Message sendAgreeingVote(SimulatedNode holder) {
+  @ParameterizedTest(name = "delaySeconds={0}")
+  @ValueSource(ints = {23, 90})
+  void aVoteThatAgreesWithTheChainMeetsAnEarlierRival(int delaySeconds) {
+    Block block = commitWithoutOffender();
+    for (int count = 0; count < 3; count++) {
+      endWindow();
+    }
+    List<SimulatedNode> holders = listNonAggregators();
+    send(holders.getFirst(), signNotarize(block.view(), adversary.drawDigest()));
+    advanceSeconds(delaySeconds);
+    send(holders.getLast(), signNotarize(block.view(), block.hash()));
+    assertProved(OffenseKind.DOUBLE_NOTARIZE);
+    advanceSeconds(70);
+    assertNoForwarding();
+  }
+
+  /** An aggregator keeps and broadcasts each vote of a {@code Claims} message. */
+  private List<SimulatedNode> listNonAggregators() {
+    long window = Views.getWindow(cluster.getLeader().getStatus().view());
+    Schedule schedule = new Schedule(getEpoch());
+    List<SimulatedNode> holders = new ArrayList<>(cluster.getHonestNodes());
+    for (int offset = 3; offset <= 5; offset++) {
+      holders.remove(cluster.getNode(schedule.getLeader(window + offset)));
+    }
+    return holders;
+  }
+
+  private Block commitWithoutOffender() {
     cluster.getNetwork().setFilter((sender, _, _) -> sender.isHonest());
     assertProposalPasses();
     Block block = cluster.getInvariants().getBlocks().getLast();
     advanceSeconds(1);
     cluster.getNetwork().heal();
+    return block;
+  }
+
+  /** Sends a vote for a final block, which no certificate holds, and returns a rival. */
+  private Message sendAgreeingVote(SimulatedNode holder) {
+    Block block = commitWithoutOffender();
     send(holder, signNotarize(block.view(), block.hash()));
     for (int count = 0; count < 3; count++) {
       endWindow();

@@ -95,8 +95,7 @@ public final class ClaimRouter {
 
   private void routeDueClaims() {
     List<LaterClaim> due =
-        takeLaterClaims(
-            held -> held.arrival.epoch() <= getEpochNumber(), MAX_ROUTED_COUNT_PER_STEP);
+        takeLaterClaims(held -> !mustWait(held.arrival.epoch()), MAX_ROUTED_COUNT_PER_STEP);
     due.forEach(claim -> routeClaims(claim.arrival.senderId(), claim.arrival.decodeMessage()));
     if (due.size() == MAX_ROUTED_COUNT_PER_STEP) {
       getCurrentExchange().context.runLater(1, this::routeDueClaims);
@@ -105,10 +104,14 @@ public final class ClaimRouter {
 
   /** Holds the claims of a message that no other component gets. Ignores any other message. */
   public void routeClaims(String peerId, Message message) {
-    if (!ClaimExchange.hasClaims(message)) {
+    if (!ClaimExchange.hasClaims(message) || message.epoch() < 0) {
       return;
     }
-    if (message.epoch() > getEpochNumber()) {
+    // The chain keeps ballots for comparison, but no votes.
+    if (message instanceof Message.Vote && isDroppedEpoch(message.epoch())) {
+      return;
+    }
+    if (mustWait(message.epoch())) {
       LaterClaim claim =
           new LaterClaim(new ClaimRecord.Arrival(peerId, message), clock.getTimeMs());
       if (laterQuota.tryAcquire(peerId, claim.getByteCount())) {
@@ -118,16 +121,47 @@ public final class ClaimRouter {
     } else if (message.epoch() == getEpochNumber()) {
       getCurrentExchange().holdClaims(peerId, message);
     } else {
-      // The chain keeps ballots for comparison, but no votes.
-      if (!closedEpochs.containsKey(message.epoch())
-          && !(message instanceof Message.Vote)
-          && getOldEpochs().size() < MAX_OLD_EPOCH_COUNT) {
+      if (!closedEpochs.containsKey(message.epoch())) {
         reopenEpoch(message.epoch());
       }
       ClosedEpoch closed = closedEpochs.get(message.epoch());
       if (closed != null) {
         closed.exchange.holdClaims(peerId, message);
       }
+    }
+  }
+
+  private boolean isDroppedEpoch(long epochNumber) {
+    return epochNumber < getEpochNumber() - RECENT_EPOCH_COUNT
+        && !closedEpochs.containsKey(epochNumber);
+  }
+
+  /** Returns whether the epoch can get an exchange only later. */
+  private boolean mustWait(long epochNumber) {
+    return epochNumber > getEpochNumber()
+        || (isDroppedEpoch(epochNumber) && getOldEpochs().size() >= MAX_OLD_EPOCH_COUNT);
+  }
+
+  /** Replaces the finished exchanges of old epochs with those whose claims have waited longest. */
+  private void replaceOldEpochs() {
+    List<Long> waitingEpochs =
+        laterClaims.stream()
+            .map(claim -> claim.arrival.epoch())
+            .filter(this::isDroppedEpoch)
+            .distinct()
+            .limit(MAX_OLD_EPOCH_COUNT)
+            .toList();
+    for (ClosedEpoch closed : List.copyOf(getOldEpochs().values())) {
+      if ((!waitingEpochs.isEmpty() || clock.hasExpired(closed.retentionStartMs))
+          && !closed.exchange.hasRecentBallots()) {
+        removeClosedEpoch(closed.exchange.context.getEpochNumber());
+      }
+    }
+    if (!waitingEpochs.isEmpty()) {
+      waitingEpochs.stream()
+          .limit(Math.max(0, MAX_OLD_EPOCH_COUNT - getOldEpochs().size()))
+          .forEach(this::reopenEpoch);
+      routeDueClaims();
     }
   }
 
@@ -193,11 +227,7 @@ public final class ClaimRouter {
                 claim.arrival.epoch() > getEpochNumber() + 1
                     && clock.hasExpired(Math.max(claim.retentionStartMs, lastReplayMs)),
             Integer.MAX_VALUE);
-    for (ClosedEpoch closed : List.copyOf(getOldEpochs().values())) {
-      if (clock.hasExpired(closed.retentionStartMs) && !closed.exchange.hasRecentBallots()) {
-        removeClosedEpoch(closed.exchange.context.getEpochNumber());
-      }
-    }
+    replaceOldEpochs();
     closedEpochs.values().forEach(closed -> closed.exchange.runMaintenance(false));
     lateRecords.runMaintenance();
     if (!getCurrentExchange().context.isReplaying()) {

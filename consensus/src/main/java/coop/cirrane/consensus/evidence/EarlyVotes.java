@@ -125,7 +125,7 @@ final class EarlyVotes {
     long nowMs = context.getNowMs();
     List<EarlyVote> due =
         streamVotes()
-            .filter(early -> !early.isForwarded() && early.forwardDueMs <= nowMs)
+            .filter(early -> early.senderIndex == early.signerIndex && early.forwardDueMs <= nowMs)
             .filter(early -> !clock.hasExpired(early.retentionStartMs))
             .sorted(Comparator.comparingLong(early -> early.forwardDueMs))
             .limit(maxCount)

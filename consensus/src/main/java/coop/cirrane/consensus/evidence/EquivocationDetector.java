@@ -70,6 +70,9 @@ public final class EquivocationDetector {
     final long retentionStartMs;
     long forwardedMs = ReplicaContext.NEVER_MS;
 
+    /** The forwarding of a rival can have ended, so it is forwarded even if the chain agrees. */
+    boolean isLate;
+
     HeldVote(int signerIndex, Statement statement, long retentionStartMs) {
       this.retentionStartMs = retentionStartMs;
       this.signerIndex = signerIndex;
@@ -265,7 +268,9 @@ public final class EquivocationDetector {
     if (isKept) {
       held.putVote(
           window.votedStatements.computeIfAbsent(statement, _ -> statement), vote.attestation());
-      window.unconfirmedVotes.add(new HeldVote(signerIndex, statement, clock.getTimeMs()));
+      HeldVote added = new HeldVote(signerIndex, statement, clock.getTimeMs());
+      added.isLate = isLate(statement, window);
+      window.unconfirmedVotes.add(added);
     }
     if (isKept && statement.kind() == VoteKind.PROPOSE) {
       window
@@ -275,6 +280,14 @@ public final class EquivocationDetector {
     }
     conflicting.forEach(other -> reportConflict(other, vote));
     return isKept;
+  }
+
+  /** A dissenting vote is forwarded until its window is old, which only an ended one becomes. */
+  private boolean isLate(Statement statement, WindowClaims window) {
+    return (!context.isOpen()
+            || statement.window() < firstActiveWindow
+            || statement.view() <= window.lastFinalView)
+        && clock.getTimeMs() - window.lastUsedMs >= Tuning.CLAIM_FORWARD_INTERVAL_MS;
   }
 
   boolean isRecent(long windowNumber) {
@@ -443,9 +456,10 @@ public final class EquivocationDetector {
     for (WindowClaims window : windows.values()) {
       window.unconfirmedVotes.removeIf(
           held ->
-              held.statement
-                  .blockHash()
-                  .equals(window.committedHashesByView.get(held.statement.view())));
+              !held.isLate
+                  && held.statement
+                      .blockHash()
+                      .equals(window.committedHashesByView.get(held.statement.view())));
       for (HeldVote held : window.unconfirmedVotes) {
         long view = held.statement.view();
         // An idle cluster commits nothing above the views that it skipped last.
@@ -459,9 +473,7 @@ public final class EquivocationDetector {
                 && held.statement.kind() != VoteKind.NULLIFY
                 && clock.getTimeMs() - held.retentionStartMs >= Tuning.CLAIM_FORWARD_DELAY_MS
                 && !clock.hasExpired(held.retentionStartMs);
-        if ((isSettled || isOverdue)
-            && !isOld(held, window)
-            && isDissenting(held.statement, window)) {
+        if ((isSettled || isOverdue) && !isOld(held, window) && isDissenting(held, window)) {
           dissentingVotes.add(held);
         }
       }
@@ -481,7 +493,11 @@ public final class EquivocationDetector {
         .flatMap(held -> findVote(held.signerIndex, held.statement).stream());
   }
 
-  private boolean isDissenting(Statement statement, WindowClaims window) {
+  private boolean isDissenting(HeldVote held, WindowClaims window) {
+    if (held.isLate) {
+      return true;
+    }
+    Statement statement = held.statement;
     if (statement.kind() == VoteKind.NULLIFY) {
       // Finalize votes for committed blocks and tail blocks are not passed on, so their rivals are.
       return statement.view() <= window.lastFinalView
@@ -492,6 +508,14 @@ public final class EquivocationDetector {
     if (committedHash != null
         || (statement.kind() != VoteKind.NOTARIZE && statement.view() <= boundaryView)) {
       return !statement.blockHash().equals(committedHash);
+    }
+    if (statement.kind() == VoteKind.PROPOSE) {
+      return window.certificates.keySet().stream()
+          .noneMatch(
+              certified ->
+                  certified.view() == statement.view()
+                      && certified.kind() != VoteKind.NULLIFY
+                      && certified.blockHash().equals(statement.blockHash()));
     }
     // Hundreds of honest nodes vote for a tail block, or a block that is then skipped. That is
     // dissent only if it has a rival.
@@ -542,8 +566,7 @@ public final class EquivocationDetector {
   /** Keeps only the dissenting votes that satisfy {@code isKept}. */
   private void reduceWindow(WindowClaims window, Predicate<HeldVote> isKept) {
     boolean isChanged =
-        window.unconfirmedVotes.removeIf(
-            held -> !isDissenting(held.statement, window) || !isKept.test(held));
+        window.unconfirmedVotes.removeIf(held -> !isDissenting(held, window) || !isKept.test(held));
     if (!isChanged && !window.knowsChain() && !window.unconfirmedVotes.isEmpty()) {
       return;
     }
