@@ -24,34 +24,45 @@ class AtomicBacklogTest extends ClusterTest {
   private Choice choice = Choice.BLANK;
   private SignedProposal plain;
 
+  private void startCluster() {
+    start(
+        createOptions(1, 4).setRegionIndexes(index -> index % 3).setVotePattern((_, _) -> choice));
+  }
+
+  private static List<KeyChange> createChanges(int changeCount) {
+    return IntStream.range(0, changeCount)
+        .mapToObj(index -> new KeyChange(ProposalType.DISPATCH_RULE, "k" + index, "1"))
+        .toList();
+  }
+
   private void voteOnBacklog(int atomicCount) {
     voteOnBacklog(atomicCount, 1_100, 0);
   }
 
   /** All atomic proposals but the first have a deadline that is {@code extensionMs} later. */
   private void voteOnBacklog(int atomicCount, int changeCount, long extensionMs) {
-    start(
-        createOptions(1, 4).setRegionIndexes(index -> index % 3).setVotePattern((_, _) -> choice));
+    startCluster();
     plain = client.submit(ProposalType.DISPATCH_RULE, Duration.ofMinutes(2));
     long deadlineMs = plain.proposal().deadlineMs();
     advanceSeconds(1);
-    List<KeyChange> changes =
-        IntStream.range(0, changeCount)
-            .mapToObj(index -> new KeyChange(ProposalType.DISPATCH_RULE, "k" + index, "1"))
-            .toList();
+    List<KeyChange> changes = createChanges(changeCount);
     for (int index = 0; index < atomicCount; index++) {
       Duration lifetime =
           Duration.ofMillis(deadlineMs + (index == 0 ? 0 : extensionMs) - cluster.getWallTimeMs());
       atomicProposals.add(client.submit(client.createProposal(0, changes, "r" + index, lifetime)));
       cluster.advanceTime(Duration.ofMillis(200));
     }
+    voteBeforeDeadline(deadlineMs, atomicCount + 1);
+    client.waitUntilSettled(TIMEOUT);
+  }
+
+  private void voteBeforeDeadline(long deadlineMs, int expectedOpenCount) {
     cluster.advanceTime(Duration.ofMillis(deadlineMs - MARGIN_MS - cluster.getWallTimeMs()));
-    assertEquals(atomicCount + 1, cluster.getInvariants().countOpenProposals());
+    assertEquals(expectedOpenCount, cluster.getInvariants().countOpenProposals());
     // This spaces the blocks as a delay of 50 ms between the nodes does.
     cluster.getNodes().forEach(node -> node.setSignerDelayMs(50));
     choice = Choice.YES;
     cluster.getNodes().forEach(SimulatedNode::reevaluateBallots);
-    client.waitUntilSettled(TIMEOUT);
   }
 
   @Test
@@ -76,6 +87,30 @@ class AtomicBacklogTest extends ClusterTest {
   void anOldProposalDoesNotExpireBehindABacklogWithLaterDeadlines() {
     voteOnBacklog(200, 1_100, 600_000);
     assertEquals(0, countExpired());
+  }
+
+  @Test
+  void aPlainProposalDoesNotWaitForLaterDeadlinesInItsBatch() {
+    startCluster();
+    long deadlineMs = cluster.getWallTimeMs() + 120_000;
+    List<KeyChange> changes = createChanges(2_048);
+    List<SignedProposal> plainProposals = new ArrayList<>();
+    for (int index = 0; index < 500; index++) {
+      client.submit(client.createProposal(0, changes, "r" + index, Duration.ofHours(1)));
+      if (index % 2 == 1) {
+        Duration lifetime = Duration.ofMillis(deadlineMs - cluster.getWallTimeMs());
+        plainProposals.add(
+            client.submit(client.createProposal(0, createChanges(1), "p" + index, lifetime)));
+        cluster.advanceTime(Duration.ofMillis(400));
+      }
+    }
+    voteBeforeDeadline(deadlineMs, 750);
+    client.waitUntilSettled(Duration.ofMinutes(2));
+    assertEquals(
+        250,
+        plainProposals.stream()
+            .filter(proposal -> getDecision(proposal).outcome() == Outcome.PASSED)
+            .count());
   }
 
   @Test

@@ -55,7 +55,7 @@ final class OwnBatch {
   /** When this node executed the opening block, while that is not final. */
   long openedMs;
 
-  /** {@link Batch#getFirstDeadlineMs} when the oldest unsigned choice was made. */
+  /** {@link Batch#getFirstDeadlineMs} when it was queued, or that of its postponed choices. */
   long firstDeadlineMs;
 
   boolean isPolicyAsked;

@@ -10,6 +10,7 @@ import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotSet;
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.epoch.Epoch;
@@ -88,13 +89,14 @@ final class SetSigner {
       unreservedBatches.add(own);
     }
     if (own.chosen.fillsBlankOf(own.signed)) {
-      if (unsignedBatches.add(own)) {
-        own.firstDeadlineMs =
+      // A new choice can expire before the postponed ones.
+      if (unsignedBatches.add(own) || own.hasExtraWork) {
+        setFirstDeadline(
+            own,
             tree.getTipState()
                 .findBatch(own.openingHash)
                 .map(Batch::getFirstDeadlineMs)
-                .orElse(Long.MAX_VALUE);
-        getDeadlineQueue(own).add(own);
+                .orElse(Long.MAX_VALUE));
       }
       if (own.isUrgent) {
         urgentBatches.add(own);
@@ -121,6 +123,12 @@ final class SetSigner {
     urgentBatches.remove(own);
     plainBatches.remove(own);
     getDeadlineQueue(own).remove(own);
+  }
+
+  private void setFirstDeadline(OwnBatch own, long deadlineMs) {
+    getDeadlineQueue(own).remove(own);
+    own.firstDeadlineMs = deadlineMs;
+    getDeadlineQueue(own).add(own);
   }
 
   private NavigableSet<OwnBatch> getDeadlineQueue(OwnBatch own) {
@@ -306,9 +314,14 @@ final class SetSigner {
         && choicesByBatch.size() < maxLeafCount
         && backlogBallotCount < BallotTuning.MAX_BACKLOG_BALLOTS_PER_BLOCK) {
       OwnBatch own = selectNextBatch(tip);
-      ChoiceVector unsigned = own.chosen.subtract(own.signed);
+      if (choicesByBatch.containsKey(own)) {
+        break; // The next set takes its postponed choices.
+      }
+      Optional<Batch> batch = tip.findBatch(own.openingHash);
+      ChoiceVector postponed =
+          findPostponedChoices(own, batch, context.replica.getBlockTimeMs(tip));
+      ChoiceVector unsigned = own.chosen.subtract(own.signed).subtract(postponed);
       if (unsigned.countBallots() > 0) {
-        Optional<Batch> batch = tip.findBatch(own.openingHash);
         ChoiceVector choices =
             batch.map(known -> BallotTuning.limitExtraWork(known, unsigned)).orElse(unsigned);
         SparseChoices sparse = SparseChoices.of(choices);
@@ -332,10 +345,37 @@ final class SetSigner {
           break; // The next set takes the rest of this batch.
         }
       }
-      removeUnsignedBatch(own);
+      if (postponed.countBallots() == 0) {
+        removeUnsignedBatch(own);
+      } else {
+        setFirstDeadline(
+            own,
+            SparseChoices.of(postponed).listPositions().stream()
+                .mapToLong(batch.orElseThrow()::getDeadlineMs)
+                .min()
+                .orElseThrow());
+      }
     }
     hasBacklog = !unsignedBatches.isEmpty();
     return choicesByBatch;
+  }
+
+  /** Returns the choices of an expiring batch that have extra work, and time to wait. */
+  private ChoiceVector findPostponedChoices(OwnBatch own, Optional<Batch> batch, long blockTimeMs) {
+    if (!own.hasExtraWork
+        || batch.isEmpty()
+        || !BallotTuning.isExpiring(own.firstDeadlineMs, blockTimeMs)) {
+      return ChoiceVector.createBlank(own.chosen.size());
+    }
+    ChoiceVector unsigned = own.chosen.subtract(own.signed);
+    return ChoiceVector.create(
+        unsigned.size(),
+        position ->
+            unsigned.get(position) != Choice.BLANK
+                    && batch.get().getExtraWork(position) > 0
+                    && !BallotTuning.isExpiring(batch.get().getDeadlineMs(position), blockTimeMs)
+                ? unsigned.get(position)
+                : Choice.BLANK);
   }
 
   /** Puts the ballots of {@code set} that no final block holds into a later set. */
