@@ -10,4 +10,6 @@ Found by an independent model-run test of storage.
 
 **Test.** `scrubReturnsToTheFirstSegmentWhileTheLedgerGrows` and `keepsBlocksWhoseCopiesHaveUndetectedDamage` failed before the fix.
 
+**Rerun.** The original script counts the files of `segments/`, so its set-up fails on the [page copies](torn-block-page.md). A copy that counts only `*.seg` passes.
+
 **Cost.** A new request for a confirmation, which [earlier releases do not answer](mixed-release-repair.md). Nodes without retention read what peers prune.

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coop.cirrane.cli.CommandResult;
+import coop.cirrane.core.json.Json;
 import coop.cirrane.node.api.ApiCluster;
 import java.io.IOException;
 import java.net.URI;
@@ -15,6 +16,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,6 +97,18 @@ class RequestSequenceTest {
           runCommand(cluster.getUrl(0), "history" + keyOptions + range).findValuesAsText("status"),
           range);
     }
+  }
+
+  @Test
+  @Tag("known-issue")
+  void knownIssueAPageVerifiesWithAFalseMemberSignature(@TempDir Path directory)
+      throws IOException {
+    proposeValue(" --type=dispatch_rule --key=signed");
+    JsonNode page = Json.MAPPER.readTree(cluster.get(0, "/v1/entries?limit=1").body());
+    page.withObject("/entries/0/proposal").put("signature", "00".repeat(64));
+    Path file = Files.writeString(directory.resolve("page.json"), page.toString());
+    CommandResult.runCommand("verify", file, "--genesis=" + cluster.getGenesisFile())
+        .assertExitCode(0);
   }
 
   /** The current epoch needs a quorum, which a submission does not. */
