@@ -9,11 +9,12 @@
 **Fix.** A record is refused if two of its lines each have a type among their cells, or a name and a number in the required columns.
 The first attempt asked only for filled columns. An independent model-run test showed that it refused prose with two commas, and pretty-printed JSON.
 The second knew a type only by its underscore, and so missed a text row of an added type such as `curtailment`. The check now also asks for the ledger's types.
-That needs a quorum, and at first any cell of two lines caused it. Now only a line does that has enough cells, and one word in the type column.
+That needs a quorum, and at first any cell of two lines caused it. Now only a line does that has enough cells, and one word where its type can be.
+That includes the cells to the right of a type column that is not the first: a further test moved the type there with a comma in an unclosed note.
 
 **Test.** Four rows of `ProposalFileTest.refusesATableThatCanBeMisread`, which were signed without the fix.
 `readsACellOfSeveralLinesWithDelimiters` failed with the first attempt, and `refusesAStrayQuoteThatHidesATextRowOfAnAddedType` with the second.
-`RequestSequenceTest.readsARationaleOfSeveralLinesWithoutTheCurrentEpoch` failed with the third.
+`RequestSequenceTest.readsARationaleOfSeveralLinesWithoutTheCurrentEpoch` failed with the third, and `refusesAStrayQuoteWhoseNoteMovesAnAddedTypeToTheRight` with the fourth.
 
 **Cost.** A real note with a further line such as `north, peak, 15` must be written on one line.
 

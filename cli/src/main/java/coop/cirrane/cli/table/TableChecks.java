@@ -116,7 +116,16 @@ record TableChecks(Path file, TableSchema schema, Header header, Predicate<Strin
                 column -> INTEGER_PART.matcher(getCell(row, header.indexOf(column))).lookingAt());
     // isTypeName comes last, because it can need a quorum.
     return cells.size() >= schema.requiredColumns().size()
-        && (hasType || (hasName && (hasNumbers || isTypeName.test(getName(row)))));
+        && (hasType || (hasName && hasNumbers) || streamTypeCandidates(cells).anyMatch(isTypeName));
+  }
+
+  /** A delimiter in an earlier column moves the type to the right. */
+  private Stream<String> streamTypeCandidates(List<String> cells) {
+    int typeIndex = header.indexOf(schema.requiredColumns().getFirst());
+    return cells.stream()
+        .skip(typeIndex)
+        .limit(typeIndex == 0 ? 1 : cells.size())
+        .filter(NAME.asMatchPredicate());
   }
 
   /** Two ditto marks quote everything between them, which would hide a row. */

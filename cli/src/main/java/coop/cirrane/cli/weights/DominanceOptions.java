@@ -2,6 +2,7 @@ package coop.cirrane.cli.weights;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.crypto.NativeSignatureScheme;
@@ -38,7 +39,7 @@ public final class DominanceOptions {
 
   /**
    * Returns one message per member whose share would rise to a third or more, through all proposals
-   * or through one of them: the others need not pass.
+   * or through some of them: the others need not pass.
    */
   public static List<String> listWarnings(
       Snapshot current, List<List<KeyChange>> changesByProposal) {
@@ -48,14 +49,42 @@ public final class DominanceOptions {
   private static Map<String, String> describeGrowth(
       Snapshot current, List<List<KeyChange>> changesByProposal) {
     Map<String, String> descriptions = new LinkedHashMap<>();
-    Stream.concat(Stream.of(changesByProposal), changesByProposal.stream().map(List::of))
-        .distinct()
-        .map(proposals -> applyProposals(current, proposals))
+    List<Snapshot> singleResults =
+        changesByProposal.stream().map(each -> applyProposals(current, List.of(each))).toList();
+    Stream.concat(Stream.of(applyProposals(current, changesByProposal)), singleResults.stream())
         .forEach(
             next ->
                 describeDominant(next, member -> hasGrown(member, current, next))
                     .forEach(descriptions::putIfAbsent));
+    for (WeightAnalysis.Holder member : listMembers(current)) {
+      // Sums the proposals that each bring the member closer to a third.
+      long weight = member.weight();
+      long totalWeight = current.totalWeight();
+      for (Snapshot result : singleResults) {
+        long weightDelta = sumWeight(result, member.id()) - member.weight();
+        long totalDelta = result.totalWeight() - current.totalWeight();
+        if (3 * weightDelta > totalDelta) {
+          weight += weightDelta;
+          totalWeight += totalDelta;
+        }
+      }
+      if (3 * member.weight() < current.totalWeight() && 3 * weight >= totalWeight) {
+        descriptions.putIfAbsent(member.id(), describeMember(member.id(), weight, totalWeight));
+      }
+    }
     return descriptions;
+  }
+
+  private static long sumWeight(Snapshot snapshot, String memberId) {
+    return snapshot.nodes().stream()
+        .filter(node -> node.memberId().equals(memberId))
+        .mapToLong(NodeInfo::weight)
+        .sum();
+  }
+
+  private static String describeMember(String memberId, long weight, long totalWeight) {
+    return "member %s holds %d of the total weight %d, a third or more, so it alone can halt or fork the ledger"
+        .formatted(memberId, weight, totalWeight);
   }
 
   private static Snapshot applyProposals(
@@ -70,11 +99,7 @@ public final class DominanceOptions {
 
   private static boolean hasGrown(WeightAnalysis.Holder member, Snapshot current, Snapshot next) {
     return member.weight() * current.totalWeight()
-        > next.totalWeight()
-            * listMembers(current).stream()
-                .filter(previous -> previous.id().equals(member.id()))
-                .mapToLong(WeightAnalysis.Holder::weight)
-                .sum();
+        > next.totalWeight() * sumWeight(current, member.id());
   }
 
   private List<String> listErrors(Map<String, String> descriptionsByMemberId) {
@@ -97,9 +122,7 @@ public final class DominanceOptions {
         .collect(
             ImmutableMap.toImmutableMap(
                 WeightAnalysis.Holder::id,
-                member ->
-                    "member %s holds %d of the total weight %d, a third or more, so it alone can halt or fork the ledger"
-                        .formatted(member.id(), member.weight(), snapshot.totalWeight())));
+                member -> describeMember(member.id(), member.weight(), snapshot.totalWeight())));
   }
 
   private static List<WeightAnalysis.Holder> listMembers(Snapshot snapshot) {

@@ -39,6 +39,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Governs and reports through the commands. Each test has a cluster of its own. */
 class GovernanceCommandsTest {
@@ -291,13 +293,17 @@ class GovernanceCommandsTest {
         .formatted(nodeId, TestNetwork.formatNodeAddition(node).replace("\"", "\"\""));
   }
 
-  @Test
-  void warnsOfADominantMemberIfAStaleRowWouldLowerItsShare() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void warnsOfADominantMemberIfAStaleRowWouldLowerItsShare(boolean needsTwoRows)
+      throws IOException {
     Path file =
         Files.writeString(
             directory.resolve("rows.csv"),
             "type,key,value,notes,expected_version\n"
-                + formatAdditionRow("second", 5)
+                + (needsTwoRows
+                    ? formatAdditionRow("second", 2) + formatAdditionRow("third", 3)
+                    : formatAdditionRow("second", 5))
                 + "weight_change,node-4,20,stale,7\n");
     String errors =
         runOffline(

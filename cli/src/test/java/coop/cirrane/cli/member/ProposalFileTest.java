@@ -278,6 +278,14 @@ class ProposalFileTest {
   }
 
   @Test
+  void refusesAStrayQuoteWhoseNoteMovesAnAddedTypeToTheRight() throws IOException {
+    signFile(
+            "a.csv",
+            "notes,type,key,value\n\"old, late,curtailment,b,off\npipe 5\",dispatch_rule,a,on")
+        .assertBadInput("resemble rows");
+  }
+
+  @Test
   void refusesAStrayQuoteThatHidesATextRowOfAnAddedType() throws IOException {
     signFile("a.csv", "type,key,value,notes\ndispatch_rule,a,on,\"old\nCurtailment,b,off,pipe 5\"")
         .assertBadInput("resemble rows");
