@@ -7,7 +7,7 @@
 | A proposal of two changes expired although both got a yes | The question was repeated between the answers, and the repeat started with no answer. |
 | After a reload, 2,989 of 3,000 promised proposals expired | The first poll brought answers to items that the new policy had yet to send, and those were ignored. |
 
-**Fix.** `PendingAnswers` keeps each answer that completes no question, and applies it when the item is next sent. That also covers an answer to an evicted item.
+**Fix.** `PendingAnswers` keeps each answer that completes no question, and applies it if the response to the next request [leaves that item unanswered](kept-yes-overrides-no.md). That also covers an answer to an evicted item.
 
 **Tests.** Seen failing without the fix, in `WebhookTest`: `anAnswerToOneOfSeveralChangesSurvivesARepeat` and `aPromisedAnswerIsKeptUntilAReloadedPolicyRepeatsItsQuestion`.
 In one rerun of each case with real processes, nothing expired.

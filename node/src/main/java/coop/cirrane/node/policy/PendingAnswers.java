@@ -6,11 +6,13 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.node.policy.AwaitingBatch.State;
 import coop.cirrane.node.policy.WebhookQuestion.Item;
 import coop.cirrane.node.policy.rules.Action;
+import coop.cirrane.node.policy.rules.Verdict;
 import coop.cirrane.node.policy.rules.WebhookEndpoint;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -41,7 +43,7 @@ final class PendingAnswers {
    * The answers that have completed no question, oldest first: those to some changes of a proposal,
    * and those that precede this object's request. The webhook need not give an answer twice.
    */
-  private final SequencedMap<Digest, Action> unusedAnswers = new LinkedHashMap<>();
+  private final SequencedMap<Digest, Verdict> unusedAnswers = new LinkedHashMap<>();
 
   /** The questions that a response has left unanswered, until they are repeated. */
   private final Queue<WebhookQuestion> polledQuestions = new ArrayDeque<>();
@@ -61,28 +63,48 @@ final class PendingAnswers {
     index.setState(question.batch, question.position, State.ANSWER);
     question.batch.unpromisedPositions.clear(question.position);
     for (Item item = question.firstItem; item != null; item = item.next()) {
-      Action action = unusedAnswers.get(item.id());
-      if (action == null) {
-        itemsById.putLast(item.id(), item);
-      } else {
-        question.addAnswer(item, action);
-      }
+      itemsById.putLast(item.id(), item);
     }
     finishIfAnswered(question);
   }
 
-  void addAnswer(Digest itemId, Action action) {
-    Item item = itemsById.remove(itemId);
-    if (item != null) {
-      item.question().addAnswer(item, action);
-      finishIfAnswered(item.question());
-    }
-    if (item == null || item.question().unansweredCount > 0) {
-      unusedAnswers.putIfAbsent(itemId, action);
-      if (unusedAnswers.size() > MAX_ITEM_COUNT) {
-        unusedAnswers.pollFirstEntry();
+  /**
+   * Takes the response to a request with {@code questions}. Kept answers fill the items that it
+   * leaves unanswered. No question ends before all of {@code answers} are known.
+   */
+  void addAnswers(Map<Digest, Action> answers, List<WebhookQuestion> questions) {
+    List<WebhookQuestion> answeredQuestions = new ArrayList<>(questions);
+    answers.forEach(
+        (itemId, action) -> {
+          Item item = itemsById.get(itemId);
+          Verdict verdict = WebhookQuestion.createVerdict(action);
+          if (item == null) {
+            unusedAnswers.merge(itemId, verdict, Verdict::combine);
+          } else {
+            answerItem(item, verdict);
+            answeredQuestions.add(item.question());
+          }
+        });
+    for (WebhookQuestion question : questions) {
+      for (Item item = question.firstItem; item != null; item = item.next()) {
+        Verdict kept = unusedAnswers.get(item.id());
+        Item unanswered = itemsById.get(item.id());
+        if (kept != null && unanswered != null && unanswered.question() == question) {
+          answerItem(item, kept);
+        }
       }
     }
+    answeredQuestions.forEach(this::finishIfAnswered);
+    while (unusedAnswers.size() > MAX_ITEM_COUNT) {
+      unusedAnswers.pollFirstEntry();
+    }
+  }
+
+  private void answerItem(Item item, Verdict answer) {
+    itemsById.remove(item.id());
+    Verdict verdict = item.applyObstacle(answer);
+    item.question().addAnswer(verdict);
+    unusedAnswers.putLast(item.id(), verdict);
   }
 
   private void finishIfAnswered(WebhookQuestion question) {
@@ -90,7 +112,10 @@ final class PendingAnswers {
       return;
     }
     for (Item item = question.firstItem; item != null; item = item.next()) {
-      unusedAnswers.remove(item.id());
+      Verdict kept = unusedAnswers.remove(item.id());
+      if (kept != null) {
+        question.verdict = question.verdict.combine(kept);
+      }
     }
     Choice choice = question.verdict.action().toChoice();
     if (choice == Choice.BLANK) {

@@ -350,7 +350,7 @@ final class WebhookDispatcher {
   }
 
   private void onResponse(Call call, Votes votes) {
-    votes.answers().forEach(pending::addAnswer);
+    pending.addAnswers(votes.answers(), call.request.questions());
     castChoices();
     if (call.kind == Kind.PROBE) {
       return;

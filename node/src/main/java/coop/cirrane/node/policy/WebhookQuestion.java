@@ -42,7 +42,11 @@ final class WebhookQuestion {
    * @param yesObstacle what turns its yes into a manual ballot
    */
   record Item(
-      WebhookQuestion question, Digest id, @Nullable Verdict yesObstacle, @Nullable Item next) {}
+      WebhookQuestion question, Digest id, @Nullable Verdict yesObstacle, @Nullable Item next) {
+    Verdict applyObstacle(Verdict answer) {
+      return answer.action() == Action.YES && yesObstacle != null ? yesObstacle : answer;
+    }
+  }
 
   WebhookQuestion(AwaitingBatch batch, int position, SignedProposal proposal) {
     this.batch = batch;
@@ -59,13 +63,13 @@ final class WebhookQuestion {
     unansweredCount++;
   }
 
-  void addAnswer(Item item, Action action) {
+  static Verdict createVerdict(Action action) {
+    return action == Action.YES ? YES : new Verdict(action, YES.reason(), false);
+  }
+
+  void addAnswer(Verdict answer) {
     unansweredCount--;
-    if (action != Action.YES) {
-      verdict = verdict.combine(new Verdict(action, YES.reason(), false));
-    } else if (item.yesObstacle != null) {
-      verdict = verdict.combine(item.yesObstacle);
-    }
+    verdict = verdict.combine(answer);
   }
 
   /** Returns false once the position has a choice, awaits the operator, or cannot be sent again. */

@@ -382,6 +382,45 @@ class WebhookTest {
     assertEquals(expected, fixture.getBallot(proposal));
   }
 
+  /** With {@code later}, the no follows in a poll, together with the other change's yes. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, false", "0, true", "1, true"})
+  void aNoToARepeatOverridesAKeptYes(int changeIndex, boolean answersLater) throws Exception {
+    SignedProposal proposal = fixture.commitProposal(change("a", 0), change("b", 0));
+    Request request = takeRequest();
+    String id = request.listIds().get(changeIndex);
+    String otherId = request.listIds().get(1 - changeIndex);
+    respond(request, 200, Map.of(id, "yes", otherId, "later"));
+    Request poll = takePoll();
+    fixture.advanceTime(5_000);
+    Request repeated = takeRequest();
+    if (answersLater) {
+      answerAll(repeated, "later");
+    }
+    respond(answersLater ? poll : repeated, 200, Map.of(id, "no", otherId, "yes"));
+    assertEquals(Choice.NO, fixture.getBallot(proposal));
+  }
+
+  @Test
+  void aKeptYesOnAScheduledValueStaysManual() throws Exception {
+    long timeMs = fixture.chain.getTimeMs();
+    fixture.chain.approveProposals(
+        fixture.network.createProposal(
+            List.of(change("a", 0)), "", OptionalLong.of(timeMs + 2_000), timeMs + 60_000));
+    fixture.advanceTime(500);
+    SignedProposal proposal = fixture.commitProposal(change("a", 1), change("b", 0));
+    Request request = takeRequest();
+    List<String> ids = request.listIds();
+    respond(request, 200, Map.of(ids.get(0), "yes", ids.get(1), "later"));
+    takePoll();
+    fixture.advanceTime(3_000);
+    fixture.engine.onCommitted(fixture.chain.commitEmptyBlock(), Optional.empty());
+    fixture.advanceTime(2_000);
+    respond(takeRequest(), 200, Map.of(ids.get(1), "yes"));
+    assertEquals(Choice.BLANK, fixture.getBallot(proposal));
+    assertTrue(fixture.listAwaiting().getFirst().path("reason").asText().contains("not in force"));
+  }
+
   @Test
   void aPromisedAnswerIsKeptUntilAReloadedPolicyRepeatsItsQuestion() throws Exception {
     List<SignedProposal> proposals = fixture.createProposals(1_001);
