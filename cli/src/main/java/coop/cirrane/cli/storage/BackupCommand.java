@@ -54,6 +54,8 @@ public final class BackupCommand implements Callable<Integer> {
     try (ArchiveWriter writer = new ArchiveWriter(backupDirectory, genesis.ledgerId())) {
       long firstHeight = writer.getNextHeight();
       writer.copyFrom(dataDirectory);
+      VerificationException.check(
+          writer.getNextHeight() > 1, "%s holds no final block", dataDirectory);
       result
           .put("block_count", writer.getNextHeight() - 1)
           .put("copied_block_count", writer.getNextHeight() - firstHeight);

@@ -359,6 +359,14 @@ class StorageCommandsTest {
   }
 
   @Test
+  void aNewBackupRefusesASourceWithoutBlocks() throws IOException {
+    for (Path segment : segments) {
+      Files.delete(segment);
+    }
+    runCommand(1, "backup", "--data-dir", data, "--output", directory.resolve("backup"));
+  }
+
+  @Test
   void extractRefusesASourceThatEndsBeforeItsCache() throws IOException {
     List<Object> options =
         List.of("--data-dir", data, "--cache-dir", directory.resolve("cache"), "--output");

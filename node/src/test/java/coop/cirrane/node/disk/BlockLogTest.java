@@ -71,7 +71,7 @@ class BlockLogTest {
 
   private List<Path> listSegments() throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
-      return files.filter(file -> file.toString().endsWith(".log")).toList();
+      return files.filter(file -> !file.endsWith(LastPage.FILE_NAME)).toList();
     }
   }
 
