@@ -6,7 +6,7 @@
 
 **Cause.** Nothing compared the index's heights with the files. Readiness considered only the gap before a checkpoint.
 
-**Fix.** A start, and each repair after a failed read, looks up the last held block before each file and at the tip in the footers. A missing one is reported as damaged,
+**Fix.** A start, and [each repair pass](segment-lost-while-running.md), looks up the last held block before each file and at the tip in the footers. A missing one is reported as damaged,
 so the node fetches the run and confirms nothing after it. Until then it counts as a gap: the node is ready only if over two-thirds of the weight confirm the history.
 
 **Cost.** A start reads the footer of each file. If no peer has the lost blocks, the node keeps voting but is not ready until one is restored from a backup.

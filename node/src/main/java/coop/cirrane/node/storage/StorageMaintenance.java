@@ -176,8 +176,8 @@ public final class StorageMaintenance implements AutoCloseable {
   }
 
   void repairReportedBlocks() throws IOException {
+    lastLostHeight = scrubber.reportLostFiles();
     if (!storage.getStore().getBlocks().getDamagedHeights().isEmpty()) {
-      lastLostHeight = scrubber.reportLostFiles();
       scrubber.repairReportedBlocks();
       lastLostHeight = scrubber.reportLostFiles();
     }

@@ -610,6 +610,15 @@ class StorageMaintenanceTest {
   }
 
   @Test
+  void aRunningNodeFetchesADeletedFileWithoutAFailedRead() throws IOException {
+    startNode();
+    Files.delete(TestFiles.listSegments(data).get(5));
+    maintenance.repairReportedBlocks();
+    assertTrue(maintenance.getScrubber().getRepairedBlockCount() > 0);
+    assertRepaired();
+  }
+
+  @Test
   void keepsAFinishedBackfillInACrash() throws Exception {
     sample.backfillTo(startBackfillingNode(), sample.getHeight());
     assertFalse(maintenance.isBackfillUrgent());
