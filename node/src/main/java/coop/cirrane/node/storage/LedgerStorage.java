@@ -13,6 +13,7 @@ import coop.cirrane.node.disk.DurableFiles;
 import coop.cirrane.node.disk.StorageException;
 import coop.cirrane.node.storage.database.BufferedDatabase;
 import coop.cirrane.node.storage.database.RocksDatabase;
+import coop.cirrane.node.storage.segment.PageCopyFiles;
 import coop.cirrane.node.storage.segment.SegmentLog;
 import java.io.Closeable;
 import java.io.IOException;
@@ -274,6 +275,11 @@ public final class LedgerStorage implements Closeable {
         rocksDatabase) {
       if (database.isUsable()) {
         database.flush(true);
+        log.sync();
+        // After any other stop, the next start needs the copies.
+        for (PageCopyFiles copyFiles : PageCopyFiles.values()) {
+          log.deletePageCopies(copyFiles);
+        }
       }
     }
   }

@@ -406,6 +406,20 @@ class LedgerRecoveryTest {
     assertTrue(Files.isSameFile(link, segment));
   }
 
+  @Test
+  void aStartAfterAFullDiskCopiesNoSegment() throws IOException {
+    try (LedgerStorage storage = sample.openFilledStorage(directory)) {
+      storage.sync();
+      var _ = storage.getDatabase().recordFailure(new StorageException("No space left on device"));
+    }
+    LedgerStorage.deleteDirectory(directory.resolve(LedgerStorage.INDEX_DIRECTORY));
+    Path link = linkSegments(directory).getLast();
+    try (LedgerStorage storage = sample.openStorage(directory)) {
+      sample.assertComplete(storage);
+    }
+    assertTrue(Files.isSameFile(link, TestFiles.listSegments(directory).getLast()));
+  }
+
   /** Returns a hard link to each segment file, whose modification time is then 0. */
   private static List<Path> linkSegments(Path data) throws IOException {
     List<Path> links = new ArrayList<>();

@@ -237,8 +237,10 @@ public final class SegmentLog implements Closeable {
       Path temporaryPath = directory.resolve(TEMPORARY_FILE_NAME);
       try (SegmentFile file = new SegmentFile(path, firstHeight)) {
         file.copyTo(temporaryPath);
+        DurableFiles.renameFile(temporaryPath, path);
+      } finally {
+        Files.deleteIfExists(temporaryPath);
       }
-      DurableFiles.renameFile(temporaryPath, path);
     } else if (firstHeight >= syncedLengths.lastKey()) {
       try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
         byte[] buffer = new byte[1 << 18];
@@ -466,11 +468,6 @@ public final class SegmentLog implements Closeable {
         for (RandomAccessFile file : unsyncedSealedFiles) {
           file.close();
         }
-        if (unsyncedSealedFiles.isEmpty() && syncFailure == null) {
-          for (Appender appender : appenders) {
-            appender.deletePageCopiesIfSynced();
-          }
-        }
       }
     }
   }
@@ -581,14 +578,6 @@ public final class SegmentLog implements Closeable {
       List<String> names = requireNonNull(pageCopyFiles).names;
       page.writeCopy(names.get(pageCopyIndex));
       pageCopyIndex = (pageCopyIndex + 1) % names.size();
-    }
-
-    /** Follows the last append, so no write is left that could tear. */
-    private void deletePageCopiesIfSynced() throws IOException {
-      if (pageCopyFiles != null && (file == null || !hasUnsyncedRecords)) {
-        deletePageCopies(pageCopyFiles);
-        pageCopyFiles = null;
-      }
     }
 
     private int getOffset(long height) {
