@@ -114,6 +114,24 @@ class AtomicBacklogTest extends ClusterTest {
   }
 
   @Test
+  void aTimelyBallotDoesNotWaitForOverdueOnes() {
+    startCluster();
+    long deadlineMs = cluster.getWallTimeMs() + 120_000;
+    SignedProposal timely =
+        client.submit(client.createProposal(1, createChanges(2), "", Duration.ofSeconds(125)));
+    List<KeyChange> changes = createChanges(2_048);
+    for (int index = 0; index < 1_500; index++) {
+      cluster.advanceTime(Duration.ofMillis(index % 4 == 0 ? 200 : 0));
+      Duration lifetime = Duration.ofMillis(deadlineMs - cluster.getWallTimeMs());
+      client.submit(client.createProposal(0, changes, "r" + index, lifetime));
+    }
+    voteBeforeDeadline(deadlineMs + MARGIN_MS - 200, 1_501);
+    client.waitUntilSettled(TIMEOUT);
+    assertEquals(Outcome.PASSED, getDecision(timely).outcome());
+    assertTrue(getEntry(timely).index() < 750, "index " + getEntry(timely).index());
+  }
+
+  @Test
   @Tag("known-issue")
   void knownIssueAMillionChangesExpireDespiteTheMargin() {
     voteOnBacklog(500, 2_048, 0);

@@ -304,6 +304,7 @@ final class SetSigner {
     Map<OwnBatch, ChoiceVector> choicesByBatch =
         new TreeMap<>(Comparator.comparing(own -> own.openingHash));
     LedgerState tip = tree.getTipState();
+    long blockTimeMs = context.replica.getBlockTimeMs(tip);
     int maxLeafCount = isolatedBatchCount > 0 ? 1 : BallotSet.MAX_LEAF_COUNT;
     isolatedBatchCount = Math.max(0, isolatedBatchCount - 1);
     int byteCount = 0;
@@ -318,8 +319,7 @@ final class SetSigner {
         break; // The next set takes its postponed choices.
       }
       Optional<Batch> batch = tip.findBatch(own.openingHash);
-      ChoiceVector postponed =
-          findPostponedChoices(own, batch, context.replica.getBlockTimeMs(tip));
+      ChoiceVector postponed = findPostponedChoices(own, batch, blockTimeMs);
       ChoiceVector unsigned = own.chosen.subtract(own.signed).subtract(postponed);
       if (unsigned.countBallots() > 0) {
         ChoiceVector choices =
@@ -336,10 +336,7 @@ final class SetSigner {
         choicesByBatch.put(own, choices);
         backlogBallotCount +=
             batch
-                .map(
-                    known ->
-                        BallotTuning.countBacklogBallots(
-                            known, sparse, context.replica.getBlockTimeMs(tip)))
+                .map(known -> BallotTuning.countBacklogBallots(known, sparse, blockTimeMs))
                 .orElse(0);
         if (unsigned.fillsBlankOf(choices)) {
           break; // The next set takes the rest of this batch.
@@ -352,19 +349,20 @@ final class SetSigner {
             own,
             SparseChoices.of(postponed).listPositions().stream()
                 .mapToLong(batch.orElseThrow()::getDeadlineMs)
+                .filter(deadlineMs -> deadlineMs >= blockTimeMs)
                 .min()
-                .orElseThrow());
+                .orElse(Long.MAX_VALUE));
       }
     }
     hasBacklog = !unsignedBatches.isEmpty();
     return choicesByBatch;
   }
 
-  /** Returns the choices of an expiring batch that have extra work, and time to wait. */
+  /** Returns the choices of an expiring batch that are overdue, or costly with time to wait. */
   private ChoiceVector findPostponedChoices(OwnBatch own, Optional<Batch> batch, long blockTimeMs) {
-    if (!own.hasExtraWork
-        || batch.isEmpty()
-        || !BallotTuning.isExpiring(own.firstDeadlineMs, blockTimeMs)) {
+    if (batch.isEmpty()
+        || !BallotTuning.isExpiring(own.firstDeadlineMs, blockTimeMs)
+        || (!own.hasExtraWork && own.firstDeadlineMs >= blockTimeMs)) {
       return ChoiceVector.createBlank(own.chosen.size());
     }
     ChoiceVector unsigned = own.chosen.subtract(own.signed);
@@ -372,10 +370,18 @@ final class SetSigner {
         unsigned.size(),
         position ->
             unsigned.get(position) != Choice.BLANK
-                    && batch.get().getExtraWork(position) > 0
-                    && !BallotTuning.isExpiring(batch.get().getDeadlineMs(position), blockTimeMs)
+                    && isPostponed(batch.get(), position, blockTimeMs)
                 ? unsigned.get(position)
                 : Choice.BLANK);
+  }
+
+  private static boolean isPostponed(Batch batch, int position, long blockTimeMs) {
+    if (batch.isDecided(position)) {
+      return false;
+    }
+    long deadlineMs = batch.getDeadlineMs(position);
+    return deadlineMs < blockTimeMs
+        || (batch.getExtraWork(position) > 0 && !BallotTuning.isExpiring(deadlineMs, blockTimeMs));
   }
 
   /** Puts the ballots of {@code set} that no final block holds into a later set. */
