@@ -47,3 +47,6 @@ A model-run review by another author compared these with the forms that they rep
 | `InboundLimitsTest` | Stricter. The exact limit is checked for two sizes, an expected failure became a requirement, and a counter replaces sleeps. | None |
 | `PlantedFaultTest.aMissingJournalSyncIsCaught` | Weaker. Nothing showed that the random power losses expose a missing sync. | It also runs the old seeds under version 2, with the old assertion. The test took 187 s on a loaded machine. |
 | [The simulated journal of 0.1.0](simulated-old-journal.md) | As strict. It removes only a kind of record that 0.1.0 lacks, the node then knows less, and no invariant changed. Its seed is in no test. | None |
+
+`PlantedFaultTest.aMissingJournalSyncIsCaught` takes the first seed that violates any invariant. After the fixes to claims, that seed showed `CHANGED_CHOICE`,
+a true effect of a lost journal write that the test's list lacked. The test now accepts it, and also requires that the same seed passes without the planted fault.

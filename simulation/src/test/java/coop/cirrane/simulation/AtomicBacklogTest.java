@@ -114,6 +114,25 @@ class AtomicBacklogTest extends ClusterTest {
   }
 
   @Test
+  void anExpiringProposalPrecedesThePlainBacklogOfItsBatch() {
+    startCluster();
+    long deadlineMs = cluster.getWallTimeMs() + 30_000;
+    List<SignedProposal> expiring = new ArrayList<>();
+    for (int index = 1; index <= 10_000; index++) {
+      client.submit(ProposalType.DISPATCH_RULE, Duration.ofHours(1));
+      if (index % 250 == 0) {
+        Duration lifetime = Duration.ofMillis(deadlineMs - cluster.getWallTimeMs());
+        expiring.add(client.submit(ProposalType.DISPATCH_RULE, lifetime));
+        cluster.advanceTime(Duration.ofMillis(400));
+      }
+    }
+    voteBeforeDeadline(deadlineMs, 10_040);
+    client.waitUntilSettled(TIMEOUT);
+    expiring.forEach(
+        each -> assertTrue(getEntry(each).index() < 5_000, "index " + getEntry(each).index()));
+  }
+
+  @Test
   void aTimelyBallotDoesNotWaitForOverdueOnes() {
     startCluster();
     long deadlineMs = cluster.getWallTimeMs() + 120_000;
@@ -125,7 +144,9 @@ class AtomicBacklogTest extends ClusterTest {
       Duration lifetime = Duration.ofMillis(deadlineMs - cluster.getWallTimeMs());
       client.submit(client.createProposal(0, changes, "r" + index, lifetime));
     }
+
     voteBeforeDeadline(deadlineMs + MARGIN_MS - 200, 1_501);
+
     client.waitUntilSettled(TIMEOUT);
     assertEquals(Outcome.PASSED, getDecision(timely).outcome());
     assertTrue(getEntry(timely).index() < 750, "index " + getEntry(timely).index());

@@ -3,6 +3,7 @@ package coop.cirrane.simulation;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.consensus.ordering.Proposer;
 import coop.cirrane.consensus.recovery.Recovery;
 import coop.cirrane.consensus.safety.BlockTree;
@@ -95,11 +96,16 @@ public class PlantedFaultTest {
   void aMissingJournalSyncIsCaught() {
     patch("simulation.cluster.SimulatedDisk", "syncJournal", replaceBody(CodeBuilder::return_));
     assertScenarioViolates("CONFLICTING_SIGNATURES", RecoveryTest.class, "losePowerAfterProposing");
-    assertCaught(
-        "CONFLICTING_SIGNATURES|FORK|STALE_READ",
-        Optional.empty(),
-        NODE_COUNT,
-        RulesVersion.SECOND);
+    long seed =
+        assertCaught(
+            "CONFLICTING_SIGNATURES|CHANGED_CHOICE|FORK|STALE_READ",
+            Optional.empty(),
+            NODE_COUNT,
+            RulesVersion.SECOND);
+    // Without the planted fault, that seed must violate nothing.
+    RandomScenario control = new RandomScenario(seed);
+    control.setRulesVersion(RulesVersion.SECOND);
+    control.run();
   }
 
   @Test
@@ -359,7 +365,9 @@ public class PlantedFaultTest {
     assertCaught(expectedKinds, behavior, nodeCount, RulesVersion.LATEST);
   }
 
-  private void assertCaught(
+  /** Returns the seed that shows the violation. */
+  @CanIgnoreReturnValue
+  private long assertCaught(
       String expectedKinds, Optional<BehaviorKind> behavior, int nodeCount, int rulesVersion) {
     String violation =
         (String)
@@ -371,6 +379,7 @@ public class PlantedFaultTest {
                 rulesVersion,
                 expectedKinds.matches(TIMELY_KINDS));
     assertTrue(violation.matches("(?s)seed \\d+: (" + expectedKinds + ").*"), violation);
+    return Long.parseLong(violation.substring("seed ".length(), violation.indexOf(':')));
   }
 
   static String findViolation(

@@ -281,7 +281,8 @@ public final class BallotPool {
     dueSets.sort(
         Comparator.comparingLong(
             pooled -> -(nowMs - pooled.receivedMs + 1) * context.getWeight(pooled.signerIndex)));
-    // Sets on expiring batches have their own limit, so that the rest of a backlog cannot use it.
+    long blockTimeMs = context.replica.getBlockTimeMs(tip);
+    // Sets on expiring batches have their own limit, which later and overdue ones cannot use.
     int[] expiringBallotCounts = new int[peers.size()];
     int[] backlogBallotCounts = new int[peers.size()];
     int byteCount = 0;
@@ -301,7 +302,9 @@ public final class BallotPool {
                 builder,
                 tip,
                 pooled,
-                pooled.hasExpiringBatch ? expiringBallotCounts : backlogBallotCounts)) {
+                pooled.expiringDeadlineMs >= blockTimeMs
+                    ? expiringBallotCounts
+                    : backlogBallotCounts)) {
           byteCount +=
               pooled.getSet().getByteCount() + LEAF_COST_BYTES * pooled.getSet().getLeafCount();
           takenSets.add(pooled.getSet());

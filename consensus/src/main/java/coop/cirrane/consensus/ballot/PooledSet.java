@@ -38,7 +38,10 @@ final class PooledSet {
   boolean isUseful;
 
   int backlogBallotCount;
-  boolean hasExpiringBatch;
+
+  /** The latest first deadline of its batches that were expiring when it was judged. */
+  long expiringDeadlineMs;
+
   boolean isJudged;
 
   private final int signatureHash;

@@ -71,7 +71,7 @@ final class SetJudge {
     pooled.isUseful = false;
     pooled.isJudged = true;
     pooled.backlogBallotCount = 0;
-    pooled.hasExpiringBatch = false;
+    pooled.expiringDeadlineMs = Long.MIN_VALUE;
     long blockTimeMs = context.replica.getBlockTimeMs(state);
     // Reading a tally per leaf would cost a leader as much as executing the set.
     boolean areBallotsNew =
@@ -98,7 +98,10 @@ final class SetJudge {
                 ? choices.countBallots()
                 : batch.countNewBallots(pooled.signerIndex, set.leaves().get(index));
         pooled.backlogBallotCount += BallotTuning.countBacklogBallots(batch, choices, blockTimeMs);
-        pooled.hasExpiringBatch |= BallotTuning.isExpiring(batch.getFirstDeadlineMs(), blockTimeMs);
+        if (BallotTuning.isExpiring(batch.getFirstDeadlineMs(), blockTimeMs)) {
+          pooled.expiringDeadlineMs =
+              Math.max(pooled.expiringDeadlineMs, batch.getFirstDeadlineMs());
+        }
       }
       int byteCount = choices.getByteCount();
       int usefulBytes = Math.min(byteCount, MAX_BYTES_PER_BALLOT * newBallotCount);

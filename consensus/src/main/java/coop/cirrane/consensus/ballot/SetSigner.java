@@ -90,14 +90,13 @@ final class SetSigner {
     }
     if (own.chosen.fillsBlankOf(own.signed)) {
       // A new choice can expire before the postponed ones.
-      if (unsignedBatches.add(own) || own.hasExtraWork) {
-        setFirstDeadline(
-            own,
-            tree.getTipState()
-                .findBatch(own.openingHash)
-                .map(Batch::getFirstDeadlineMs)
-                .orElse(Long.MAX_VALUE));
-      }
+      setFirstDeadline(
+          own,
+          tree.getTipState()
+              .findBatch(own.openingHash)
+              .map(Batch::getFirstDeadlineMs)
+              .orElse(Long.MAX_VALUE));
+      unsignedBatches.add(own);
       if (own.isUrgent) {
         urgentBatches.add(own);
       }
@@ -358,11 +357,11 @@ final class SetSigner {
     return choicesByBatch;
   }
 
-  /** Returns the choices of an expiring batch that are overdue, or costly with time to wait. */
+  /** Returns the choices of an expiring batch that are overdue, or can wait in a backlog. */
   private ChoiceVector findPostponedChoices(OwnBatch own, Optional<Batch> batch, long blockTimeMs) {
     if (batch.isEmpty()
         || !BallotTuning.isExpiring(own.firstDeadlineMs, blockTimeMs)
-        || (!own.hasExtraWork && own.firstDeadlineMs >= blockTimeMs)) {
+        || (!own.hasExtraWork && !BallotTuning.isCostlyBacklog(own.header, blockTimeMs))) {
       return ChoiceVector.createBlank(own.chosen.size());
     }
     ChoiceVector unsigned = own.chosen.subtract(own.signed);
@@ -381,7 +380,9 @@ final class SetSigner {
     }
     long deadlineMs = batch.getDeadlineMs(position);
     return deadlineMs < blockTimeMs
-        || (batch.getExtraWork(position) > 0 && !BallotTuning.isExpiring(deadlineMs, blockTimeMs));
+        || ((batch.getExtraWork(position) > 0
+                || BallotTuning.isCostlyBacklog(batch.openingHeader(), blockTimeMs))
+            && !BallotTuning.isExpiring(deadlineMs, blockTimeMs));
   }
 
   /** Puts the ballots of {@code set} that no final block holds into a later set. */
