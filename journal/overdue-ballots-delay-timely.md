@@ -10,5 +10,6 @@ With that alone, four proposals still expired on real nodes, behind the sets tha
 In one rerun all 14 proposals passed.
 
 **Test.** `AtomicBacklogTest.aTimelyBallotDoesNotWaitForOverdueOnes`. Without the fix the timely proposal was decided after all 1,500 others, though still in time.
+`BallotPoolTest.overdueSetsDoNotUseTheLimitOfExpiringOnes` failed without the leader's part.
 
 **Cost.** One deadline lookup per unsigned ballot of an overdue batch.

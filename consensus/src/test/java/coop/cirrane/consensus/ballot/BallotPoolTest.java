@@ -94,6 +94,25 @@ class BallotPoolTest {
   }
 
   @Test
+  void overdueSetsDoNotUseTheLimitOfExpiringOnes() {
+    List<Digest> overdueHashes = Stream.generate(() -> openBatch(2_048)).limit(3).toList();
+    long deadlineMs = chain.getTimeMs() + 60_000;
+    chain.advanceTime(5_000);
+    Digest timelyHash = openBatch(1);
+    chain.advanceTime(deadlineMs - 1_000 - chain.getTimeMs());
+    for (Digest hash : overdueHashes) {
+      leader.pool.addSets(
+          0, List.of(new SharedSet(chain.signSet(0, Map.of(hash, "y".repeat(2_048))))));
+    }
+    leader.pool.prepareSets();
+    chain.advanceTime(1_001);
+    BallotSet timely = chain.signSet(0, Map.of(timelyHash, "y"));
+    leader.pool.addSets(0, List.of(new SharedSet(timely)));
+
+    assertTrue(commitBlock().ballotSets().contains(timely));
+  }
+
+  @Test
   void uselessSetsDoNotKeepOutARelayedSet() {
     Digest openingHash = openBatch(1);
     for (int index = 0; index < 100; index++) {
