@@ -7,7 +7,8 @@ Found by a model-run reading of the manual and the code, which excused it.
 **Fix.** An arrival is compared with the tallies too. One verified set per signer that contradicts a tally is held outside the budgets.
 
 **What remains.** The padding still hides A if B is not in a tally when A arrives: B comes later, or its batch has closed and needs a paced read.
-For the first, [no bounded store helps](limit-padding.md). The second needs the transport to pause a sender until its sets have been compared. That was not tried:
+For the first, [no bounded store helps](limit-padding.md) against padding on invented batches. An independent check noted that this is not shown for ballots on real ones.
+The second needs the transport to pause a sender until its sets have been compared. That was not tried:
 the reads are paced, and an epoch's end leaves honest nodes thousands of such leaves, so the pause would also hold back their votes.
 
 **Test.** Seen failing without the fix: `DurableClaimTest.aFloodOfNewBallotsDoesNotHideOneThatContradictsTheChain`.

@@ -13,7 +13,8 @@ position, and only that node's ballot there costs a lookup.
 
 The same case then took 2.0 s, and the thread 1.3 to 3.6 s of CPU time in place of 17 to 20 s. It was not run with more nodes.
 
-**Tests.** `ChangedChoiceTest.anOffenseEntryWaitsForOneRecordOfAnotherSigner` failed without the turns. It replaces an expected failure whose earlier
-records were the offender's own. `RecordedPositionsTest` checks when the index is read.
+**Tests.** `ChangedChoiceTest.anOffenseEntryWaitsForOneRecordOfAnotherSigner` failed without the turns.
+`RecordedPositionsTest` checks when the index is read.
 
-**Cost.** Up to 8 MiB of positions, 8,192 opening headers, and the signers of 65,536 queued blocks. An offender can still delay its entry by a backlog of its own records.
+**Cost.** Up to 8 MiB of positions, 8,192 opening headers, and the signers of 65,536 queued blocks. An offender can still delay its entry by a backlog of its own records
+(`knownIssueAnOffenseEntryWaitsForTheSearchesOfEarlierRecords`).

@@ -13,4 +13,7 @@ hold a rejoin until that node's records are searched. That was not built, becaus
 And it would delay the return of an honest node, which has many late records just then. Binding each choice to its signer's last rejoin would close the case
 of the title, but changes signed bytes. Even then an offender could rejoin between its choices, like a node that has lost its journal.
 
+An independent check added two points. If both choices are in blocks below the rejoin, the chain proves their order, so new rules could close that case with the same signed bytes.
+And evidence with a late record waits for the outcome, so an ordinary restart before the deadline can excuse the offender too.
+
 **Tests.** In `ChoiceConflictTest`: `knownIssueARejoinAfterBothChoicesPreventsTheEntry`, `aRejoinInTheBlockOfTheEvidenceExcusesNothing`, and the excused case `rejoin yes pass late_no`.

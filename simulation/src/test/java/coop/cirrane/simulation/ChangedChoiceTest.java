@@ -28,6 +28,7 @@ import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -189,6 +190,28 @@ class ChangedChoiceTest extends ClusterTest {
   }
 
   @Test
+  @Tag("known-issue")
+  void knownIssueAnOffenseEntryWaitsForTheSearchesOfEarlierRecords() {
+    SignedProposal proposal = passProposal(ProposalType.DISPATCH_RULE, "key", "1");
+    recordMessage(signBallot(proposal, Choice.YES));
+    List<SignedProposal> others =
+        IntStream.range(0, 8)
+            .mapToObj(index -> passProposal(ProposalType.DISPATCH_RULE, "other" + index, "1"))
+            .toList();
+    cluster.getHonestNodes().forEach(node -> node.getProcess().setSearchDelayMs(2_000));
+    others.forEach(other -> recordMessage(signLateNo(other)));
+    recordMessage(signLateNo(proposal));
+
+    advanceSeconds(10);
+    assertEquals(
+        List.of(),
+        cluster.getInvariants().getOffenses(),
+        "once this bug is fixed, expect the offense");
+    advanceSeconds(20);
+    assertEquals(1, cluster.getInvariants().getOffenses().size());
+  }
+
+  @Test
   void anOffenseEntryWaitsForOneRecordOfAnotherSigner() {
     startCluster(createOptions(1, 10).setBehavior(9, SCRIPTED));
     SignedProposal proposal = passProposal(ProposalType.DISPATCH_RULE, "key", "1");
@@ -196,15 +219,6 @@ class ChangedChoiceTest extends ClusterTest {
     cluster.getNodes().forEach(node -> node.getProcess().setSearchDelayMs(2_000));
     Adversary other = new Adversary(cluster.getNode(9).getProcess());
     for (int sequence = 0; sequence < 12; sequence++) {
-      System.out.println(
-          +sequence
-              + " "
-              + getCommittedHeight()
-              + " "
-              + other.getIndex()
-              + " "
-              + other.getStatus()
-              + cluster.getLeader().getId());
       recordMessage(other, signLateRecord(other, sequence, proposal, Choice.YES));
       rotateLeaderUntil(SimulatedNode::isHonest);
     }

@@ -1,0 +1,17 @@
+# Suspicions that were read and not run
+
+Model-run tests and reviews of the fixes for 0.3.0 named these. None has been reproduced or refuted.
+
+| Area | Suspicion |
+| --- | --- |
+| Storage | A restart forgets the damaged blocks of a file with an intact footer. Until a read or a scrub finds them, the node counts as holding them. |
+| Storage | A crash just after a repair has sealed a file makes the start rewrite its last synced blocks in place. |
+| Storage | `SegmentLog.replaceFile` and `LastPage.restorePage` leave their temporary file if a write fails. |
+| Claims | A pruned or backfilling node marks a held ballot as compared when it lacks the opening block, and does not search again. |
+| Claims | An idle cluster forwards a dissenting vote of its last two windows without end. |
+| Claims | A node's old signatures count against its share even if another node replays them. The totals do not limit the files on disk. |
+| Late votes | A restart can lose a late yes if an epoch ends between the outcome and the batch's close. One of four runs lost five, and the cause was not traced. |
+| Manual votes | A request on 1,000 large proposals took 5.5 s in one run, so one that is sent 5 s before their deadline can miss it. |
+| Blocks | A faulty or delayed ballot set can make one block expire 16 MiB of proposals, or 32 MiB with several signers. |
+| Limits | The reserve of file descriptors omits retired keys, guest keys, and nodes that are added after the start. |
+| Clients | The explorer's key page joins answers of different times, as [`history` did](history-mixes-two-states.md). |
