@@ -1,6 +1,7 @@
 package coop.cirrane.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.consensus.protocol.Message;
@@ -26,7 +27,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** An epoch ends while a node holds withdrawals or evidence that have reached no leader. */
+/** A node holds withdrawals or evidence that have reached no leader. */
 class OutboxTest extends ClusterTest {
   private static final String UNDECIDED_KEY = "undecided";
 
@@ -46,7 +47,7 @@ class OutboxTest extends ClusterTest {
 
   @Test
   void aWithdrawalUnderANewMemberKeyReplacesOneUnderTheOldKey() {
-    List<SignedProposal> proposals = openProposals(1_500);
+    List<SignedProposal> proposals = openProposals(0, 1_500);
     dropSubmissionsOfHolder();
     proposals.forEach(proposal -> client.withdraw(proposal, holder));
     Ed25519Signer newKey = SimulatedKeys.derive(cluster.getScheme(), "new key").ed25519();
@@ -67,7 +68,7 @@ class OutboxTest extends ClusterTest {
 
   @Test
   void withdrawalsAndEvidenceOutlastARotationOfTheirHoldersKeys() {
-    SignedProposal proposal = openProposals(1).getFirst();
+    SignedProposal proposal = openProposals(0, 1).getFirst();
     dropSubmissionsOfHolder();
     client.withdraw(proposal, holder);
     Adversary adversary = new Adversary(cluster.getNode(0).getProcess());
@@ -97,12 +98,34 @@ class OutboxTest extends ClusterTest {
         List.of(client.findOutcome(proposal), cluster.getInvariants().getOffenses().size()));
   }
 
-  private List<SignedProposal> openProposals(int count) {
+  @Test
+  void membersTakeTurnsInAResendOfWithdrawals() {
+    List<SignedProposal> backlog = openProposals(0, 1_000);
+    SignedProposal proposal = openProposals(1, 1).getFirst();
+    dropSubmissionsOfHolder();
+    backlog.forEach(each -> client.withdraw(each, holder));
+    client.withdraw(proposal, holder);
+    cluster.advanceTime(Duration.ofMillis(300));
+    cluster.getNetwork().heal();
+
+    assertOutcome(Outcome.WITHDRAWN, proposal);
+    backlog.forEach(each -> assertOutcome(Outcome.WITHDRAWN, each));
+    // A block with one escalated withdrawal can precede the resend.
+    List<Withdrawal> firstResend =
+        cluster.getInvariants().getBlocks().stream()
+            .map(block -> block.getBody().withdrawals())
+            .filter(withdrawals -> withdrawals.size() > 1)
+            .findFirst()
+            .orElseThrow();
+    assertTrue(firstResend.stream().anyMatch(each -> each.proposalId().equals(proposal.id())));
+  }
+
+  private List<SignedProposal> openProposals(int memberIndex, int count) {
     List<SignedProposal> proposals =
         Stream.generate(
                 () ->
                     client.createProposal(
-                        0,
+                        memberIndex,
                         List.of(new KeyChange(ProposalType.DISPATCH_RULE, UNDECIDED_KEY, "1")),
                         "",
                         LIFETIME))

@@ -3,6 +3,7 @@ package coop.cirrane.consensus.mempool;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
+import coop.cirrane.consensus.collect.FairQueue;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
@@ -15,9 +16,11 @@ import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.crypto.Ed25519PublicKey;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.Rejection;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -188,10 +191,10 @@ public final class Outbox {
   public Stream<BlockBody> streamOverdueInputs(long sentBeforeMs) {
     LedgerState tip = getRouter().getTipState();
     return Streams.concat(
-        streamOverdue(evidence.values(), sentBeforeMs, MAX_OTHER_ITEM_COUNT)
+        streamOverdue(evidence.values(), sentBeforeMs)
             .filter(tip::isNewEvidence)
             .map(item -> BlockBody.ofOtherInputs(List.of(), List.of(item), List.of())),
-        streamOverdue(withdrawalsByProposal.values(), sentBeforeMs, MAX_OTHER_ITEM_COUNT)
+        streamOverdue(withdrawalsByProposal.values(), sentBeforeMs)
             .filter(item -> tip.checkWithdrawal(item).isEmpty())
             .map(item -> BlockBody.ofOtherInputs(List.of(item), List.of(), List.of())),
         proposals
@@ -200,11 +203,10 @@ public final class Outbox {
             .map(signed -> BlockBody.ofProposals(List.of(signed))));
   }
 
-  private static <T> Stream<T> streamOverdue(
-      Collection<Accepted<T>> items, long sentBeforeMs, int maxCount) {
+  private static <T> Stream<T> streamOverdue(Collection<Accepted<T>> items, long sentBeforeMs) {
     return items.stream()
         .takeWhile(accepted -> accepted.acceptedMs() < sentBeforeMs)
-        .limit(maxCount)
+        .limit(MAX_OTHER_ITEM_COUNT)
         .map(Accepted::item);
   }
 
@@ -231,14 +233,17 @@ public final class Outbox {
                 itemCount + " submissions of this kind wait for a block"));
   }
 
-  /** Sends one block's worth of the oldest items, and drops those that the ledger refuses. */
+  /**
+   * Sends one block's worth of the oldest items, and drops those that the ledger refuses. Members
+   * take turns with their withdrawals.
+   */
   private void resendOtherInputs() {
     otherInputsSentMs = replica.getNowMs();
+    FairQueue<Ed25519PublicKey, Withdrawal> queue = new FairQueue<>(ArrayDeque::new);
+    withdrawalsByProposal.values().forEach(each -> queue.add(each.item().memberKey(), each.item()));
     List<Withdrawal> withdrawals = new ArrayList<>();
-    for (Withdrawal withdrawal :
-        streamOverdue(
-                withdrawalsByProposal.values(), Long.MAX_VALUE, Limits.MAX_WITHDRAWALS_PER_BLOCK)
-            .toList()) {
+    for (int count = 0; count < Limits.MAX_WITHDRAWALS_PER_BLOCK && !queue.isEmpty(); count++) {
+      Withdrawal withdrawal = queue.removeTurn(1).getFirst();
       if (checkWithdrawal(withdrawal).isEmpty()) {
         withdrawals.add(withdrawal);
       } else {
