@@ -70,9 +70,11 @@ final class PendingAnswers {
 
   /**
    * Takes the response to a request with {@code questions}. Kept answers fill the items that it
-   * leaves unanswered. No question ends before all of {@code answers} are known.
+   * leaves unanswered, but {@code later} revokes a kept yes. No question ends before all of {@code
+   * answers} are known.
    */
-  void addAnswers(Map<Digest, Action> answers, List<WebhookQuestion> questions) {
+  void addAnswers(
+      Map<Digest, Action> answers, Set<Digest> laterIds, List<WebhookQuestion> questions) {
     List<WebhookQuestion> answeredQuestions = new ArrayList<>(questions);
     answers.forEach(
         (itemId, action) -> {
@@ -89,7 +91,13 @@ final class PendingAnswers {
       for (Item item = question.firstItem; item != null; item = item.next()) {
         Verdict kept = unusedAnswers.get(item.id());
         Item unanswered = itemsById.get(item.id());
-        if (kept != null && unanswered != null && unanswered.question() == question) {
+        if (kept == null || unanswered == null || unanswered.question() != question) {
+          continue;
+        }
+        if (kept.action() == Action.YES && laterIds.contains(item.id())) {
+          unusedAnswers.remove(item.id());
+          question.hasRevokedYes = true;
+        } else {
           answerItem(item, kept);
         }
       }
@@ -148,7 +156,10 @@ final class PendingAnswers {
       return false;
     }
     long nowMs = thread.getElapsedMs();
-    boolean isUrgent = (isOmitted && !question.wasDecided) || nowMs < abortedPollEndMs;
+    // A webhook that has revoked one yes would revoke the others at an early repeat.
+    boolean isUrgent =
+        (isOmitted && !question.wasDecided)
+            || (nowMs < abortedPollEndMs && !question.hasRevokedYes);
     question.repeatMs = nowMs + (isUrgent ? SHORT_REPEAT_DELAY_MS : LONG_REPEAT_DELAY_MS);
     polledQuestions.add(question);
     return true;

@@ -350,7 +350,7 @@ final class WebhookDispatcher {
   }
 
   private void onResponse(Call call, Votes votes) {
-    pending.addAnswers(votes.answers(), call.request.questions());
+    pending.addAnswers(votes.answers(), votes.laterIds(), call.request.questions());
     castChoices();
     if (call.kind == Kind.PROBE) {
       return;

@@ -36,6 +36,9 @@ final class WebhookQuestion {
   /** Whether {@link PendingAnswers} has dropped one of its items for lack of space. */
   boolean isEvicted;
 
+  /** Whether the response had {@code later} for an item with a kept yes. */
+  boolean hasRevokedYes;
+
   /**
    * One change, under the ID by which the webhook answers it.
    *

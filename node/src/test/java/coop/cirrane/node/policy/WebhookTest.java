@@ -404,6 +404,41 @@ class WebhookTest {
     assertEquals(Choice.NO, fixture.getBallot(proposal));
   }
 
+  @ParameterizedTest
+  @CsvSource({"yes, YES", "no, NO"})
+  void laterToARepeatRevokesAKeptYes(String lastVote, Choice expected) throws Exception {
+    SignedProposal proposal = fixture.commitProposal(change("a", 0), change("b", 0));
+    Request request = takeRequest();
+    List<String> ids = request.listIds();
+    respond(request, 200, Map.of(ids.get(0), "yes", ids.get(1), "later"));
+    Request poll = takePoll();
+    fixture.advanceTime(5_000);
+    respond(takeRequest(), 200, Map.of(ids.get(0), "later"));
+    fixture.advanceTime(5_000);
+    respond(takeRequest(), 200, Map.of(ids.get(1), "yes"));
+    assertEquals(Choice.BLANK, fixture.getBallot(proposal));
+    respond(poll, 200, Map.of(ids.get(0), lastVote));
+    assertEquals(expected, fixture.getBallot(proposal));
+  }
+
+  /** A webhook without a cache would answer {@code later} again, and revoke its other yes. */
+  @Test
+  void aRevokedYesIsAwaitedWithoutAnEarlyRepeat() throws Exception {
+    SignedProposal proposal = fixture.commitProposal(change("a", 0), change("b", 0));
+    Request request = takeRequest();
+    List<String> ids = request.listIds();
+    respond(request, 200, Map.of(ids.get(0), "yes", ids.get(1), "later"));
+    Request poll = takePoll();
+    fixture.advanceTime(5_000);
+    respond(takeRequest(), 200, Map.of(ids.get(0), "later", ids.get(1), "yes"));
+    fixture.advanceTime(10_000);
+    assertEquals(Choice.BLANK, fixture.getBallot(proposal));
+    SignedProposal next = fixture.commitProposal();
+    assertEquals(List.of(next.id().toHex()), takeRequest().listIds());
+    respond(poll, 200, Map.of(ids.get(0), "yes"));
+    assertEquals(Choice.YES, fixture.getBallot(proposal));
+  }
+
   @Test
   void aKeptYesOnAScheduledValueStaysManual() throws Exception {
     long timeMs = fixture.chain.getTimeMs();
