@@ -12,5 +12,19 @@ counts positions. The operator's routes wait only for batches that this process 
 
 **Cost.** Recent batches get half of the visits. Speed was not measured.
 
-**Still open.** A backlog whose deadlines all fall within its own walk can still expire. In the simulator, 375 of 7,000 proposals that were submitted 60 ms apart did, with a boundary under 6 s before their one deadline
+## Thousands of batches with one deadline
+
+In the simulator, 375 of 7,000 proposals that were submitted 60 ms apart still expired, with a boundary under 6 s before their one deadline.
+
+**Cause.** The walk took 32 batches at a time, at least 20 ms apart, however near their deadline was.
+
+**Fix.** Batches within 10 s of a deadline skip that pace, and fill each step of the replica. New batches still go first.
+
+**Test.** Seen failing without the fix: `CarriedBacklogTest.anExpiringBacklogIsSignedAgainWithinTheMargin`, with 8,000 batches.
+
+**Cost.** Such a step visits up to four times as many batches. Its duration was not measured.
+
+**Still open.** Of 20,000 such batches, 10,107 expired (`knownIssueABacklogExpiresBeforeItsBallotsAreSignedAgain`). An attempt that also began each further step after 1 ms
+still let 3,495 expire, and was reverted. By arithmetic, no pace suffices: a block records ballots on 512 batches, so the 81,920 that the quotas allow need 160 full blocks,
+and a signer's tokens allow fewer in a large cluster. A fix needs ballots that outlast a boundary, which changes signed bytes.
 (`CarriedBacklogTest` has 8,000). A faster walk would only move that bound, and was not tried. A fix needs ballots that outlast a boundary, which changes signed bytes.

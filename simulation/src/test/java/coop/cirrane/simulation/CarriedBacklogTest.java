@@ -16,13 +16,21 @@ import org.junit.jupiter.api.Test;
 
 /** A boundary voids the ballots on thousands of batches, over 5 s before their one deadline. */
 class CarriedBacklogTest extends ClusterTest {
-  private static final int BATCH_COUNT = 8_000;
-
   private int voterCount = 2;
+
+  @Test
+  void anExpiringBacklogIsSignedAgainWithinTheMargin() {
+    assertEquals(0, countExpiredProposals(8_000));
+  }
 
   @Test
   @Tag("known-issue")
   void knownIssueABacklogExpiresBeforeItsBallotsAreSignedAgain() {
+    assertTrue(
+        countExpiredProposals(20_000) > 0, "once this bug is fixed, expect that none expires");
+  }
+
+  private long countExpiredProposals(int batchCount) {
     start(
         createOptions(1, 4)
             .setVotePattern(
@@ -31,16 +39,16 @@ class CarriedBacklogTest extends ClusterTest {
                             || signed.proposal().type().equals(ProposalType.WEIGHT_CHANGE)
                         ? Choice.YES
                         : Choice.BLANK));
-    long deadlineMs = cluster.getWallTimeMs() + 60 * BATCH_COUNT + 10_000;
+    long deadlineMs = cluster.getWallTimeMs() + 60L * batchCount + 10_000;
     List<SignedProposal> proposals = new ArrayList<>();
-    for (int count = 0; count < BATCH_COUNT; count++) {
+    for (int count = 0; count < batchCount; count++) {
       proposals.add(
           client.submit(
               ProposalType.DISPATCH_RULE, Duration.ofMillis(deadlineMs - cluster.getWallTimeMs())));
       cluster.advanceTime(Duration.ofMillis(60));
     }
     advanceSeconds(4);
-    assertEquals(BATCH_COUNT, cluster.getInvariants().countOpenProposals());
+    assertEquals(batchCount, cluster.getInvariants().countOpenProposals());
     client.submitWeightChange(cluster.getNode(0), 11, LIFETIME);
     runUntilEpoch(1);
     assertTrue(deadlineMs - cluster.getWallTimeMs() >= 5_000);
@@ -48,8 +56,8 @@ class CarriedBacklogTest extends ClusterTest {
     cluster.getNodes(2, 3).forEach(SimulatedNode::reevaluateBallots);
     client.waitUntilSettled(TIMEOUT);
 
-    long expiredCount =
-        proposals.stream().filter(each -> getDecision(each).outcome() == Outcome.EXPIRED).count();
-    assertTrue(expiredCount > 0, "once this bug is fixed, expect that none expires");
+    return proposals.stream()
+        .filter(each -> getDecision(each).outcome() == Outcome.EXPIRED)
+        .count();
   }
 }

@@ -1,5 +1,7 @@
 package coop.cirrane.consensus.ballot;
 
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.LeaderTargets;
 import coop.cirrane.consensus.host.ReplicaContext;
@@ -38,7 +40,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Fixes this node's choices, from the chain, its journal and its policy, and passes the new ones to
  * the {@link SetSigner}. Its work follows the batches that an event names. The batches that were
- * open at the start of the epoch or the process are visited once, a few per tick.
+ * open at the start of the epoch or the process are visited once, a few per tick, or a full step of
+ * them while they are expiring.
  */
 public final class BallotCaster {
   private static final int MAX_BATCHES_PER_STEP = 128;
@@ -84,7 +87,7 @@ public final class BallotCaster {
   private Iterator<Batch> backlog;
 
   /** The open batches of {@link #backlog} by their first deadline. They get half of each visit. */
-  private Iterator<Batch> urgentBacklog;
+  private PeekingIterator<Batch> urgentBacklog;
 
   private boolean isUrgentTurn;
   private long nextBacklogMs = ReplicaContext.NEVER_MS;
@@ -111,7 +114,8 @@ public final class BallotCaster {
     ballots.restoreBatches(startState, context.selfIndex);
     backlog = isCasting() ? startState.iterateBatchesNewestFirst() : Collections.emptyIterator();
     urgentBacklog =
-        isCasting() ? startState.iterateOpenBatchesByDeadline() : Collections.emptyIterator();
+        Iterators.peekingIterator(
+            isCasting() ? startState.iterateOpenBatchesByDeadline() : Collections.emptyIterator());
     ballots.hasVisitedAllBatches &= isCasting();
   }
 
@@ -182,6 +186,7 @@ public final class BallotCaster {
     }
     reserveCarriedBatches();
     visitBacklog();
+    visitExpiringBacklog();
     List<OwnBatch> deferredBatches = new ArrayList<>();
     int askedLoad = 0;
     Iterator<OwnBatch> due =
@@ -211,7 +216,7 @@ public final class BallotCaster {
     if (dueBatches.isEmpty() && !backlog.hasNext()) {
       startState = null;
       backlog = Collections.emptyIterator();
-      urgentBacklog = backlog;
+      urgentBacklog = Iterators.peekingIterator(backlog);
       ballots.onAllBatchesAsked();
     }
     signer.signIfDue();
@@ -243,12 +248,35 @@ public final class BallotCaster {
       isUrgentTurn = !isUrgentTurn && urgentBacklog.hasNext();
       Batch batch = takeUnaskedBatch(isUrgentTurn ? urgentBacklog : backlog);
       if (batch != null) {
-        OwnBatch own = ballots.getOrCreateBatch(batch, context.getEpochNumber());
-        own.isUrgent = isUrgentTurn;
-        dueBatches.add(own);
+        queueBacklogBatch(batch, isUrgentTurn);
         load += batch.size();
       }
     }
+  }
+
+  /** Fills the rest of the step with the batches whose deadlines cannot wait for that pace. */
+  private void visitExpiringBacklog() {
+    long blockTimeMs = context.replica.getBlockTimeMs(getFinalizedState());
+    int load = 0;
+    for (int count = dueBatches.size();
+        count < MAX_BATCHES_PER_STEP
+            && load < MAX_ASKED_LOAD_PER_STEP
+            && urgentBacklog.hasNext()
+            && BallotTuning.isExpiring(
+                Objects.requireNonNull(urgentBacklog.peek()).getFirstDeadlineMs(), blockTimeMs);
+        count++) {
+      Batch batch = takeUnaskedBatch(Iterators.limit(urgentBacklog, 1));
+      if (batch != null) {
+        queueBacklogBatch(batch, true);
+        load += batch.size();
+      }
+    }
+  }
+
+  private void queueBacklogBatch(Batch batch, boolean isUrgent) {
+    OwnBatch own = ballots.getOrCreateBatch(batch, context.getEpochNumber());
+    own.isUrgent = isUrgent;
+    dueBatches.add(own);
   }
 
   /** Returns null if the next batches are closed, or have been visited in the other order. */
