@@ -92,6 +92,7 @@ public final class LedgerStorage implements Closeable {
     archive = new DiskLedgerArchive(store, ledger);
     store.recordReferences(ledger.getFinalizedState());
     replayLog();
+    replayOrphanedBlocks();
   }
 
   /**
@@ -199,16 +200,30 @@ public final class LedgerStorage implements Closeable {
               .getBlocks()
               .readFromDisk(height)
               .orElseThrow(() -> new StorageException("cannot read " + description));
-      try {
-        ledger.commit(
-            ledger.execute(ledger.getFinalizedState(), archived.block()), archived.head());
-      } catch (InvalidBlockException e) {
-        throw new StorageException(
-            description + " does not continue the ledger of this genesis", e);
-      }
+      replayBlock(archived, description);
       if (height % 100_000 == 0) {
         LOG.info("Indexed {} of {} blocks", height, lastHeight);
       }
+    }
+  }
+
+  /** Appends the blocks that followed a damaged one, once the log holds that one again. */
+  private void replayOrphanedBlocks() {
+    for (long height = store.getManifest().tip().height() + 1; ; height++) {
+      ArchivedBlock archived = store.findOrphanedBlock(height).orElse(null);
+      if (archived == null
+          || !archived.header().parentHash().equals(ledger.getFinalizedState().blockHash())) {
+        return;
+      }
+      replayBlock(archived, "block " + height + " in " + log.getDirectory() + "/*.orphan");
+    }
+  }
+
+  private void replayBlock(ArchivedBlock archived, String description) {
+    try {
+      ledger.commit(ledger.execute(ledger.getFinalizedState(), archived.block()), archived.head());
+    } catch (InvalidBlockException e) {
+      throw new StorageException(description + " does not continue the ledger of this genesis", e);
     }
   }
 

@@ -226,7 +226,11 @@ final class Scrubber {
       List<ArchivedBlock> blocks = fetcher.fetchBlocks(height, missingCount, child);
       if (blocks.isEmpty()) {
         LOG.error("No peer delivered block {}; it stays unavailable on this node", height);
-        break;
+        // The rest of this run needs that block's hash. Earlier runs do not, and a peer may be
+        // unable to prove that block until it has fetched the blocks after them from this node.
+        while (height >= firstHeight && !contents.hasRecord(height)) {
+          height--;
+        }
       }
       for (ArchivedBlock archived : blocks) {
         byte[] record = archived.encode();

@@ -18,7 +18,6 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -173,9 +172,7 @@ public final class SegmentLog implements Closeable {
             "Block {} in {} is damaged; later blocks will be fetched from peers",
             nextHeight,
             entry.getValue());
-        try (SegmentFile file = new SegmentFile(entry.getValue(), firstHeight)) {
-          file.copyTo(getOrphanPath(entry.getValue()));
-        }
+        copyFile(firstHeight, OrphanFiles.findUnusedPath(entry.getValue()));
       }
       appender.seal();
       // A footer after the last page copy can be unsynced too, so it is written again.
@@ -234,13 +231,7 @@ public final class SegmentLog implements Closeable {
       throws IOException {
     Path path = getPath(firstHeight);
     if (syncedLengths.isEmpty()) {
-      Path temporaryPath = directory.resolve(TEMPORARY_FILE_NAME);
-      try (SegmentFile file = new SegmentFile(path, firstHeight)) {
-        file.copyTo(temporaryPath);
-        DurableFiles.renameFile(temporaryPath, path);
-      } finally {
-        Files.deleteIfExists(temporaryPath);
-      }
+      copyFile(firstHeight, path);
     } else if (firstHeight >= syncedLengths.lastKey()) {
       try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
         byte[] buffer = new byte[1 << 18];
@@ -253,6 +244,17 @@ public final class SegmentLog implements Closeable {
           file.write(buffer, 0, byteCount);
         }
       }
+    }
+  }
+
+  /** Atomically and durably creates or replaces {@code target} with a copy of a segment file. */
+  private void copyFile(long firstHeight, Path target) throws IOException {
+    Path temporaryPath = directory.resolve(TEMPORARY_FILE_NAME);
+    try (SegmentFile file = new SegmentFile(getPath(firstHeight), firstHeight)) {
+      file.copyTo(temporaryPath);
+      DurableFiles.renameFile(temporaryPath, target);
+    } finally {
+      Files.deleteIfExists(temporaryPath);
     }
   }
 
@@ -363,11 +365,7 @@ public final class SegmentLog implements Closeable {
 
   private static void moveAside(Path path) throws IOException {
     LOG.warn("{} does not continue the stored chain; renaming it", path);
-    Files.move(path, getOrphanPath(path), StandardCopyOption.REPLACE_EXISTING);
-  }
-
-  private static Path getOrphanPath(Path path) {
-    return path.resolveSibling(path.getFileName() + ".orphan");
+    Files.move(path, OrphanFiles.findUnusedPath(path));
   }
 
   /** Writes the records of {@link Appender#enqueue}, without a sync. */

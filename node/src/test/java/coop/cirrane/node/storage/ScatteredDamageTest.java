@@ -1,0 +1,169 @@
+package coop.cirrane.node.storage;
+
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.ledger.TestNetwork;
+import coop.cirrane.node.storage.segment.SegmentContents;
+import coop.cirrane.node.storage.segment.SegmentFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Both nodes have damaged blocks, and each block has an intact copy. */
+class ScatteredDamageTest {
+  @TempDir private Path firstData;
+  @TempDir private Path secondData;
+  private final SampleLedger sample = SampleLedger.createModelled();
+
+  @BeforeEach
+  void addBatches() {
+    sample.addRandomBatches(new Random(1), 70, 1);
+  }
+
+  /** A peer proves a block with the earlier blocks of the same group of 32 entries. */
+  @Test
+  void repairsInterleavedDamage() throws IOException {
+    fillOneSegment(firstData);
+    fillOneSegment(secondData);
+    List<Long> heights;
+    try (LedgerStorage storage = sample.openStorage(firstData)) {
+      long firstIndex = (sample.chain().getState().ledgerSize() / 32 - 1) * 32;
+      heights =
+          LongStream.range(firstIndex, firstIndex + 4)
+              .map(new EntryReader(storage.getStore())::getHeightOfEntry)
+              .boxed()
+              .toList();
+    }
+    for (int index = 0; index < heights.size(); index++) {
+      damageBlock(index % 2 == 0 ? firstData : secondData, heights.get(index));
+    }
+    try (LedgerStorage first = sample.openStorage(firstData);
+        LedgerStorage second = sample.openStorage(secondData)) {
+      long repairedCount = 0;
+      for (int round = 0; round < 2; round++) {
+        repairedCount += repairBlocks(first, second) + repairBlocks(second, first);
+      }
+      assertEquals(4, repairedCount);
+      sample.assertComplete(first);
+      sample.assertComplete(second);
+    }
+  }
+
+  /** See journal/unindexed-damage-drops-history.md. */
+  @Test
+  void knownIssueARunningNodeReadsNoOrphanedBlock() throws IOException {
+    sample.openFilledStorage(firstData).close();
+    try (LedgerStorage storage = rebuildWithDamage(firstData, 20)) {
+      // The only peer stopped before its own damaged block, 40.
+      sample.copyTo(storage.getLedger(), 39);
+      assertEquals(39, storage.getLedger().getFinalizedState().height());
+      assertEquals(Optional.empty(), storage.getLedger().readChain(40, 0));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 20, 21, 22, 23})
+  void aStartExecutesTheBlocksAfterAFilledHole(long damagedHeight) throws IOException {
+    sample.openFilledStorage(firstData).close();
+    try (LedgerStorage storage = rebuildWithDamage(firstData, damagedHeight)) {
+      sample.copyTo(storage.getLedger(), damagedHeight);
+    }
+    sample.openStorage(firstData).close();
+    try (var orphans = Files.newDirectoryStream(firstData.resolve("segments"), "*.orphan")) {
+      for (Path orphan : orphans) {
+        Files.delete(orphan);
+      }
+    }
+    try (LedgerStorage storage = sample.openStorage(firstData)) {
+      sample.assertComplete(storage);
+    }
+  }
+
+  @Test
+  void aSecondHoleInAFileDestroysNoIntactBlock() throws IOException {
+    fillOneSegment(firstData);
+    rebuildWithDamage(firstData, 20).close();
+    try (LedgerStorage storage = rebuildWithDamage(firstData, 10)) {
+      sample.copyTo(storage.getLedger(), 20);
+    }
+    try (SegmentContents contents =
+        new SegmentContents(
+            firstData.resolve("segments").resolve(SegmentFile.formatName(1) + ".orphan"), 1)) {
+      assertEquals(sample.getHeight(), contents.getCount());
+    }
+    try (LedgerStorage storage = sample.openStorage(firstData)) {
+      sample.assertComplete(storage);
+    }
+  }
+
+  @Test
+  void ignoresTheOrphansOfAnotherChain() throws IOException {
+    SampleLedger other = SampleLedger.createModelled();
+    other.addRandomBatches(new Random(2), 5, 3);
+    sample.openFilledStorage(firstData).close();
+    rebuildWithDamage(firstData, 1).close();
+    other.openFilledStorage(firstData).close();
+    try (LedgerStorage storage = other.openStorage(firstData)) {
+      other.assertComplete(storage);
+      assertEquals(Optional.empty(), storage.getLedger().readChain(other.getHeight() + 1, 0));
+    }
+  }
+
+  private void fillOneSegment(Path data) throws IOException {
+    try (LedgerStorage storage =
+        LedgerStorage.open(data, sample.genesis(), sample.scheme(), _ -> {})) {
+      sample.copyTo(storage.getLedger(), sample.getHeight());
+    }
+  }
+
+  private LedgerStorage rebuildWithDamage(Path data, long height) throws IOException {
+    damageBlock(data, height);
+    LedgerStorage.deleteDirectory(data.resolve(LedgerStorage.INDEX_DIRECTORY));
+    return sample.openStorage(data);
+  }
+
+  private long repairBlocks(LedgerStorage storage, LedgerStorage peer) throws IOException {
+    AtomicReference<StorageMaintenance> receiver = new AtomicReference<>();
+    try (StorageMaintenance maintenance =
+        new StorageMaintenance(
+            storage,
+            sample.scheme(),
+            TestNetwork.getNodeId(0),
+            Optional.empty(),
+            (peerId, message) -> {
+              StorageMessage request = ByteReader.decode(message.encode(), StorageMessage::read);
+              StorageMessage.Body response =
+                  new HistoryServer(peer, false)
+                      .createResponse((StorageMessage.Request) request.body());
+              requireNonNull(receiver.get())
+                  .onMessage(peerId, new StorageMessage(request.requestId(), response).encode());
+            })) {
+      receiver.set(maintenance);
+      maintenance.getScrubber().scrubSegment(1);
+      return maintenance.getScrubber().getRepairedBlockCount();
+    }
+  }
+
+  private static void damageBlock(Path data, long height) throws IOException {
+    var entry =
+        requireNonNull(
+            SegmentFile.listFiles(data.resolve(LedgerStorage.SEGMENTS_DIRECTORY))
+                .floorEntry(height));
+    try (SegmentFile file = new SegmentFile(entry.getValue(), entry.getKey())) {
+      TestFiles.flipBit(
+          entry.getValue(), file.scan().offsets()[(int) (height - entry.getKey())] + 40L);
+    }
+  }
+}
