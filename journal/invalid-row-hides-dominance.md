@@ -7,7 +7,9 @@
 **Fix.** Each proposal applies on its own, in file order, as in a dry run.
 A second test showed that a row which lowers the share again still hid the warning, although that row can be stale or rejected.
 The warning and the dry run now also check each proposal alone.
-A third test hid two rows that reach a third only together, which rules version 2 lets pass. So each member's gains are also summed without its losses.
+A third test hid two rows that reach a third only together, which rules version 2 lets pass. So the proposals that favor each member are also applied without the others.
+Merely summing their effects counted a node twice, and refused a harmless file (`countsTwoChangesOfOneNodeOnceForADominantMember`).
+It also missed a row that applies only after another, such as a new member's second node (`warnsOfADominantMemberThroughARowThatNeedsAnEarlierOne`). Both tests were seen failing.
 
 **Test.** `GovernanceCommandsTest.warnsOfADominantMemberIfAnotherRowIsInvalid` failed without the fix, and `warnsOfADominantMemberIfAStaleRowWouldLowerItsShare` with each earlier version.
 

@@ -10,6 +10,9 @@ Model-run tests and reviews of the fixes for 0.3.0 named these. None has been re
 | Claims | A pruned or backfilling node marks a held ballot as compared when it lacks the opening block, and does not search again. |
 | Claims | An idle cluster forwards a dissenting vote of its last two windows without end. |
 | Claims | A node's old signatures count against its share even if another node replays them. The totals do not limit the files on disk. |
+| Claims | After 60 to 90 quick epochs with pauses and kills, honest idle nodes still exchanged claims after 140 s. No control was run. |
+| Claims | Late records on pruned or unknown proposals are searched again after every block. |
+| Withdrawals | Members share a node's 4,096 held withdrawals and its space at the leader, so one can make another get `overloaded`, or wait. |
 | Late votes | A restart can lose a late yes if an epoch ends between the outcome and the batch's close. One of four runs lost five, and the cause was not traced. |
 | Manual votes | A request on 1,000 large proposals took 5.5 s in one run, so one that is sent 5 s before their deadline can miss it. |
 | Blocks | A faulty or delayed ballot set can make one block expire 16 MiB of proposals, or 32 MiB with several signers. |

@@ -36,7 +36,9 @@ import coop.cirrane.simulation.cluster.SimulatedNode;
 import coop.cirrane.simulation.invariant.MemoryInvariant;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -619,6 +621,32 @@ class DurableClaimTest extends ClusterTest {
     send(getFollowers().getFirst(), signNotarize(endWindow(), adversary.drawDigest()));
     closeEpochs(1);
     advanceSeconds(70);
+    assertNoForwarding();
+  }
+
+  @Test
+  void theVotesOfManyOldEpochsAreNotForwardedForever() {
+    List<Message> messages = new ArrayList<>();
+    for (int count = 0; count < 20; count++) {
+      Epoch epoch = getEpoch();
+      Statement statement = new Statement(VoteKind.PROPOSE, 1, adversary.drawDigest());
+      Attestation attestation =
+          new Attestation.Single(
+              adversary.getIndex(),
+              adversary.process().getKeys().ed25519().sign(statement.toSignedBytes(epoch.id())));
+      messages.add(
+          new Message.Claims(
+              epoch.number(), List.of(new SignedClaim.OfVote(statement, attestation))));
+      closeEpochs(1);
+    }
+    closeEpochs(9);
+    advanceSeconds(90);
+    Random random = new Random(1);
+    for (SimulatedNode node : cluster.getHonestNodes()) {
+      Collections.shuffle(messages, random);
+      messages.forEach(message -> send(node, message));
+    }
+    advanceSeconds(120);
     assertNoForwarding();
   }
 

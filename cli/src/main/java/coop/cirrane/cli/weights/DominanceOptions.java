@@ -12,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
 /**
@@ -50,29 +49,44 @@ public final class DominanceOptions {
       Snapshot current, List<List<KeyChange>> changesByProposal) {
     Map<String, String> descriptions = new LinkedHashMap<>();
     List<Snapshot> singleResults =
-        changesByProposal.stream().map(each -> applyProposals(current, List.of(each))).toList();
-    Stream.concat(Stream.of(applyProposals(current, changesByProposal)), singleResults.stream())
-        .forEach(
-            next ->
-                describeDominant(next, member -> hasGrown(member, current, next))
-                    .forEach(descriptions::putIfAbsent));
-    for (WeightAnalysis.Holder member : listMembers(current)) {
-      // Sums the proposals that each bring the member closer to a third.
-      long weight = member.weight();
-      long totalWeight = current.totalWeight();
-      for (Snapshot result : singleResults) {
-        long weightDelta = sumWeight(result, member.id()) - member.weight();
-        long totalDelta = result.totalWeight() - current.totalWeight();
-        if (3 * weightDelta > totalDelta) {
-          weight += weightDelta;
-          totalWeight += totalDelta;
+        changesByProposal.stream()
+            .map(each -> applyProposals(current, List.of(each)).getLast())
+            .toList();
+    List<Snapshot> results = new ArrayList<>(singleResults);
+    List<Snapshot> steps = applyProposals(current, changesByProposal);
+    results.addFirst(steps.getLast());
+    for (WeightAnalysis.Holder member : listMembers(results.getFirst())) {
+      // Selects the proposals that bring the member closer to a third, alone or after the earlier
+      // ones.
+      long excess = computeExcess(current, member.id());
+      long estimatedExcess = excess;
+      List<List<KeyChange>> selected = new ArrayList<>();
+      for (int index = 0; index < singleResults.size(); index++) {
+        long gain =
+            Math.max(
+                computeExcess(singleResults.get(index), member.id()) - excess,
+                computeExcess(steps.get(index + 1), member.id())
+                    - computeExcess(steps.get(index), member.id()));
+        if (gain > 0) {
+          estimatedExcess += gain;
+          selected.add(changesByProposal.get(index));
         }
       }
-      if (3 * member.weight() < current.totalWeight() && 3 * weight >= totalWeight) {
-        descriptions.putIfAbsent(member.id(), describeMember(member.id(), weight, totalWeight));
+      // The estimate counts a node twice if two proposals change it.
+      if (estimatedExcess >= 0) {
+        results.add(applyProposals(current, selected).getLast());
       }
     }
+    for (Snapshot next : results) {
+      describeDominant(next, member -> hasGrown(member, current, next))
+          .forEach(descriptions::putIfAbsent);
+    }
     return descriptions;
+  }
+
+  /** The result is negative if the member holds under a third of the weight. */
+  private static long computeExcess(Snapshot snapshot, String memberId) {
+    return 3 * sumWeight(snapshot, memberId) - snapshot.totalWeight();
   }
 
   private static long sumWeight(Snapshot snapshot, String memberId) {
@@ -87,14 +101,17 @@ public final class DominanceOptions {
         .formatted(memberId, weight, totalWeight);
   }
 
-  private static Snapshot applyProposals(
+  /** Returns {@code current}, and the snapshot after each proposal. */
+  private static List<Snapshot> applyProposals(
       Snapshot current, List<List<KeyChange>> changesByProposal) {
     PendingChanges pending = new PendingChanges(current, List.of(), NativeSignatureScheme.INSTANCE);
+    List<Snapshot> snapshots = new ArrayList<>(List.of(current));
     for (List<KeyChange> changes : changesByProposal) {
       // A proposal that does not apply leaves the snapshot as it is.
       var _ = pending.applyChanges(changes, index -> changes.get(index).expectedVersion());
+      snapshots.add(pending.getSnapshot());
     }
-    return pending.getSnapshot();
+    return snapshots;
   }
 
   private static boolean hasGrown(WeightAnalysis.Holder member, Snapshot current, Snapshot next) {

@@ -7,11 +7,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ObjectArrays;
 import coop.cirrane.cli.CommandResult;
 import coop.cirrane.cli.Main;
+import coop.cirrane.cli.weights.DominanceOptions;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.api.KeyList;
 import coop.cirrane.core.epoch.NodeInfo;
+import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.json.Json;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.node.TestSupport;
 import coop.cirrane.node.api.ApiCluster;
@@ -315,6 +318,37 @@ class GovernanceCommandsTest {
                 "--no-wait")
             .stderr();
     assertTrue(errors.contains("member member-0 holds 35 of the total weight 105"), errors);
+  }
+
+  @Test
+  void countsTwoChangesOfOneNodeOnceForADominantMember() {
+    Snapshot snapshot = TestNetwork.createNative(101, 100, 100, 100, 100).genesis().snapshot();
+    String nodeId = snapshot.getNode(4).nodeId();
+    assertEquals(
+        List.of(),
+        DominanceOptions.listWarnings(
+            snapshot,
+            List.of(
+                List.of(new KeyChange("weight_change", nodeId, "1")),
+                List.of(new KeyChange("node_ban", nodeId, "\"offline\"")))));
+  }
+
+  @Test
+  void warnsOfADominantMemberThroughARowThatNeedsAnEarlierOne() {
+    TestNetwork network = TestNetwork.createNative(100, 100, 100, 100, 100);
+    Snapshot snapshot = network.genesis().snapshot();
+    String addition =
+        TestNetwork.formatNodeAddition(network.createNode("second", "member-0", 1, "east"));
+    List<String> warnings =
+        DominanceOptions.listWarnings(
+            snapshot,
+            List.of(
+                List.of(new KeyChange("membership_change", "second", addition)),
+                List.of(new KeyChange("weight_change", "second", "110")),
+                List.of(new KeyChange("weight_change", snapshot.getNode(4).nodeId(), "150"))));
+    assertTrue(
+        warnings.toString().contains("member-0 holds 210 of the total weight 610"),
+        warnings.toString());
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import coop.cirrane.consensus.collect.PeerByteQuota;
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.ledger.ExecutedBlock;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,11 +113,12 @@ public final class ClaimRouter {
       return;
     }
     if (mustWait(message.epoch())) {
-      LaterClaim claim =
-          new LaterClaim(new ClaimRecord.Arrival(peerId, message), clock.getTimeMs());
-      if (laterQuota.tryAcquire(peerId, claim.getByteCount())) {
-        laterClaims.add(claim);
-        log.addArrival(claim.arrival);
+      // A waiting vote would replace an exchange, whose own votes would then be new again.
+      if (!(message instanceof Message.Claims claims && isDroppedEpoch(claims.epoch()))) {
+        addLaterClaim(peerId, message);
+      } else if (!claims.sets().isEmpty() || !listBallotClaims(claims).isEmpty()) {
+        addLaterClaim(
+            peerId, new Message.Claims(claims.epoch(), listBallotClaims(claims), claims.sets()));
       }
     } else if (message.epoch() == getEpochNumber()) {
       getCurrentExchange().holdClaims(peerId, message);
@@ -128,6 +130,20 @@ public final class ClaimRouter {
       if (closed != null) {
         closed.exchange.holdClaims(peerId, message);
       }
+    }
+  }
+
+  private static List<SignedClaim> listBallotClaims(Message.Claims claims) {
+    return claims.claims().stream()
+        .filter(claim -> !(claim instanceof SignedClaim.OfVote))
+        .toList();
+  }
+
+  private void addLaterClaim(String peerId, Message message) {
+    LaterClaim claim = new LaterClaim(new ClaimRecord.Arrival(peerId, message), clock.getTimeMs());
+    if (laterQuota.tryAcquire(peerId, claim.getByteCount())) {
+      laterClaims.add(claim);
+      log.addArrival(claim.arrival);
     }
   }
 
