@@ -7,7 +7,7 @@ then expired too, although their votes came 5 to 19 s early.
 
 **Fix.** It [postpones](shared-batch-misses-deadline.md) the ballots whose deadline precedes the next block's time. It still signs them, in case its clock is fast.
 With that alone, four proposals still expired on real nodes, behind the sets that were signed before the deadline. A leader now excludes overdue sets from its limit for expiring ones.
-In one rerun all 14 proposals passed.
+In three reruns all 14 proposals passed, but once only about 50 ms before a deadline.
 
 **Test.** `AtomicBacklogTest.aTimelyBallotDoesNotWaitForOverdueOnes`. Without the fix the timely proposal was decided after all 1,500 others, though still in time.
 `BallotPoolTest.overdueSetsDoNotUseTheLimitOfExpiringOnes` failed without the leader's part.

@@ -1,6 +1,6 @@
-# Suspicions that were read and not run
+# Suspicions that are not settled
 
-Model-run tests and reviews of the fixes for 0.3.0 named these. None has been reproduced or refuted.
+Model-run tests and reviews of the fixes for 0.3.0 named these. A row that names no run comes from reading the code.
 
 | Area | Suspicion |
 | --- | --- |
@@ -12,6 +12,9 @@ Model-run tests and reviews of the fixes for 0.3.0 named these. None has been re
 | Claims | A node's old signatures count against its share even if another node replays them. The totals do not limit the files on disk. |
 | Claims | After 60 to 90 quick epochs with pauses and kills, honest idle nodes still exchanged claims after 140 s. No control was run. |
 | Claims | Late records on pruned or unknown proposals are searched again after every block. |
+| Claims | A silent partition of 20 to 30 s, after a vote's last broadcast and before the connection's timeout, hides its rival. |
+| Storage | A running node does not notice that its active segment was truncated. |
+| Deadlines | With signers that take 250 ms, an atomic proposal [expired behind a plain backlog](staggered-backlog-starves-atomic.md) in the simulator. |
 | Withdrawals | Members share a node's 4,096 held withdrawals and its space at the leader, so one can make another get `overloaded`, or wait. |
 | Late votes | A restart can lose a late yes if an epoch ends between the outcome and the batch's close. One of four runs lost five, and the cause was not traced. |
 | Manual votes | A request on 1,000 large proposals took 5.5 s in one run, so one that is sent 5 s before their deadline can miss it. |

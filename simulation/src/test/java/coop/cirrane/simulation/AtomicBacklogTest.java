@@ -133,6 +133,25 @@ class AtomicBacklogTest extends ClusterTest {
   }
 
   @Test
+  void staggeredPlainDeadlinesDoNotStarveAnAtomicProposal() {
+    startCluster();
+    long deadlineMs = cluster.getWallTimeMs() + 200_000;
+    SignedProposal atomic =
+        client.submit(client.createProposal(1, createChanges(2), "", Duration.ofSeconds(200)));
+    for (int batchIndex = 0; batchIndex < 1_200; batchIndex++) {
+      cluster.advanceTime(Duration.ofMillis(120));
+      for (int second = 0; second < 12; second++) {
+        long lifetimeMs = deadlineMs + 1_000L * second + batchIndex - cluster.getWallTimeMs();
+        client.submit(ProposalType.DISPATCH_RULE, Duration.ofMillis(lifetimeMs));
+      }
+    }
+    voteBeforeDeadline(deadlineMs - 4_000, 14_401);
+    cluster.getNodes().forEach(node -> node.setSignerDelayMs(100));
+    client.waitUntilSettled(TIMEOUT);
+    assertEquals(Outcome.PASSED, getDecision(atomic).outcome());
+  }
+
+  @Test
   void aTimelyBallotDoesNotWaitForOverdueOnes() {
     startCluster();
     long deadlineMs = cluster.getWallTimeMs() + 120_000;

@@ -56,7 +56,8 @@ public final class DominanceOptions {
     List<Snapshot> steps = applyProposals(current, changesByProposal);
     results.addFirst(steps.getLast());
     for (WeightAnalysis.Holder member : listMembers(results.getFirst())) {
-      // Selects the proposals that bring the member closer to a third, alone or after the earlier
+      // Selects the proposals that do not move the member away from a third, alone or after the
+      // earlier
       // ones.
       long excess = computeExcess(current, member.id());
       long estimatedExcess = excess;
@@ -67,7 +68,7 @@ public final class DominanceOptions {
                 computeExcess(singleResults.get(index), member.id()) - excess,
                 computeExcess(steps.get(index + 1), member.id())
                     - computeExcess(steps.get(index), member.id()));
-        if (gain > 0) {
+        if (gain >= 0) {
           estimatedExcess += gain;
           selected.add(changesByProposal.get(index));
         }

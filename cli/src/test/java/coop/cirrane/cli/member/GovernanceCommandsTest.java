@@ -337,17 +337,33 @@ class GovernanceCommandsTest {
   void warnsOfADominantMemberThroughARowThatNeedsAnEarlierOne() {
     TestNetwork network = TestNetwork.createNative(100, 100, 100, 100, 100);
     Snapshot snapshot = network.genesis().snapshot();
-    String addition =
-        TestNetwork.formatNodeAddition(network.createNode("second", "member-0", 1, "east"));
+    NodeInfo node = network.createNode("second", "added", 1, "east");
+    String addition = TestNetwork.formatNodeAddition(node);
+    String admission =
+        Json.MAPPER
+            .valueToTree(
+                Map.of(
+                    "action",
+                    "add_member",
+                    "key",
+                    network.createNode("third", "added", 1, "east").ed25519Key()))
+            .toString();
     List<String> warnings =
         DominanceOptions.listWarnings(
             snapshot,
             List.of(
+                List.of(new KeyChange("membership_change", "added", admission)),
                 List.of(new KeyChange("membership_change", "second", addition)),
-                List.of(new KeyChange("weight_change", "second", "110")),
+                List.of(new KeyChange("weight_change", "second", "130")),
+                List.of(
+                    new KeyChange(
+                        "membership_change",
+                        "fourth",
+                        TestNetwork.formatNodeAddition(
+                            network.createNode("fourth", "added", 130, "east")))),
                 List.of(new KeyChange("weight_change", snapshot.getNode(4).nodeId(), "150"))));
     assertTrue(
-        warnings.toString().contains("member-0 holds 210 of the total weight 610"),
+        warnings.toString().contains("added holds 260 of the total weight 760"),
         warnings.toString());
   }
 

@@ -88,6 +88,11 @@ final class BallotTuning {
     return firstDeadlineMs <= nextBlockTimeMs + EXPIRY_HORIZON_MS;
   }
 
+  /** A batch that postpones only such deadlines stops expiring for a whole horizon. */
+  static boolean isDistant(long deadlineMs, long nextBlockTimeMs) {
+    return !isExpiring(deadlineMs, nextBlockTimeMs + EXPIRY_HORIZON_MS);
+  }
+
   /** Returns the sum of {@link Batch#getExtraWork} over the ballots of {@code choices}. */
   static int sumExtraWork(Batch batch, SparseChoices choices) {
     return batch.hasExtraWork()

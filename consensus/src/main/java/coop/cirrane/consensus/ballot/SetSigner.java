@@ -380,9 +380,10 @@ final class SetSigner {
     }
     long deadlineMs = batch.getDeadlineMs(position);
     return deadlineMs < blockTimeMs
-        || ((batch.getExtraWork(position) > 0
-                || BallotTuning.isCostlyBacklog(batch.openingHeader(), blockTimeMs))
-            && !BallotTuning.isExpiring(deadlineMs, blockTimeMs));
+        || (batch.getExtraWork(position) > 0
+            ? !BallotTuning.isExpiring(deadlineMs, blockTimeMs)
+            : BallotTuning.isCostlyBacklog(batch.openingHeader(), blockTimeMs)
+                && BallotTuning.isDistant(deadlineMs, blockTimeMs));
   }
 
   /** Puts the ballots of {@code set} that no final block holds into a later set. */
