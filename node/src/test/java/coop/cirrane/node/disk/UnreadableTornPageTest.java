@@ -2,6 +2,7 @@ package coop.cirrane.node.disk;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Iterables;
@@ -11,6 +12,7 @@ import coop.cirrane.consensus.host.ClaimChunk;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.node.storage.TestFiles;
+import coop.cirrane.node.storage.segment.OrphanFiles;
 import coop.cirrane.node.storage.segment.PageCopyFiles;
 import coop.cirrane.node.storage.segment.SegmentLog;
 import java.io.IOException;
@@ -56,15 +58,17 @@ class UnreadableTornPageTest {
       long appendRecords(Path directory, int count, Path image) throws IOException {
         try (SegmentLog log = new SegmentLog(directory, 1 << 20)) {
           log.restoreLastPage();
-          SegmentLog.Appender appender =
-              log.recover(1, 0, Long.MAX_VALUE, Long.MAX_VALUE, PageCopyFiles.TIP);
-          long loadedCount = appender.getNextHeight() - 1;
-          for (int index = 0; index < count; index++) {
-            appender.append(appender.getNextHeight(), writer -> writer.writeFixed(new byte[500]));
-          }
-          log.sync();
-          TestFiles.copyDirectory(directory, image);
-          return loadedCount;
+          return appendSegmentRecords(log, 0, count, image);
+        }
+      }
+    },
+    /** The index holds the first 60 records, and a clean stop has deleted the page copies. */
+    INDEXED_SEGMENTS("*.seg") {
+      @Override
+      long appendRecords(Path directory, int count, Path image) throws IOException {
+        try (SegmentLog log = new SegmentLog(directory, 1 << 20)) {
+          log.deletePageCopies(PageCopyFiles.TIP);
+          return appendSegmentRecords(log, 60, count, image);
         }
       }
     },
@@ -126,6 +130,19 @@ class UnreadableTornPageTest {
         return Iterables.getOnlyElement(files);
       }
     }
+  }
+
+  private static long appendSegmentRecords(
+      SegmentLog log, long indexedHeight, int count, Path image) throws IOException {
+    SegmentLog.Appender appender =
+        log.recover(1, indexedHeight, Long.MAX_VALUE, Long.MAX_VALUE, PageCopyFiles.TIP);
+    long loadedCount = appender.getNextHeight() - 1;
+    for (int index = 0; index < count; index++) {
+      appender.append(appender.getNextHeight(), writer -> writer.writeFixed(new byte[500]));
+    }
+    log.sync();
+    TestFiles.copyDirectory(log.getDirectory(), image);
+    return loadedCount;
   }
 
   /** Runs in the second JVM. */
@@ -228,6 +245,32 @@ class UnreadableTornPageTest {
     String output = openWithUnreadablePage(LogType.CLAIMS, file, 4_096, 0);
     assertLoadedCount(8, output);
     assertArrayEquals(content, Files.readAllBytes(image.resolve("previous.unreadable")));
+  }
+
+  /** Expected failure: the second start should load 60 records. */
+  @ParameterizedTest
+  @CsvSource({"BLOCKS", "CLAIMS"})
+  void knownIssueATransientReadErrorDropsLaterRecords(LogType type) throws Exception {
+    type.appendRecords(directory, 60, image);
+    openWithUnreadablePage(type, type.findFile(image), 4_096, 0);
+
+    long loadedCount = type.appendRecords(image, 0, directory.resolve("last-image"));
+    assertTrue(loadedCount > 0 && loadedCount < 60, "loaded " + loadedCount + " records");
+  }
+
+  /** Expected failure: the second start should find record 60. */
+  @Test
+  void knownIssueATransientReadErrorTruncatesIndexedBlocks() throws Exception {
+    LogType.SEGMENTS.appendRecords(directory, 60, image);
+    Path file = LogType.SEGMENTS.findFile(image);
+    openWithUnreadablePage(LogType.INDEXED_SEGMENTS, file, Files.size(file) - 1, 0);
+
+    try (SegmentLog log = new SegmentLog(image, 1 << 20)) {
+      log.recover(1, 60, Long.MAX_VALUE, Long.MAX_VALUE, PageCopyFiles.TIP);
+      assertArrayEquals(new byte[500], log.read(1));
+      assertNull(log.read(60));
+      assertNull(new OrphanFiles(image).readRecord(60));
+    }
   }
 
   @Test
