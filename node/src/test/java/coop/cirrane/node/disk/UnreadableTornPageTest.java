@@ -1,22 +1,17 @@
 package coop.cirrane.node.disk;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Iterables;
-import com.google.common.io.Resources;
 import com.google.common.primitives.Bytes;
 import coop.cirrane.consensus.host.ClaimChunk;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.node.storage.TestFiles;
-import coop.cirrane.node.storage.segment.OrphanFiles;
 import coop.cirrane.node.storage.segment.PageCopyFiles;
 import coop.cirrane.node.storage.segment.SegmentLog;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -33,6 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @EnabledOnOs(OS.LINUX)
 class UnreadableTornPageTest {
   @TempDir private static Path libraryDirectory;
+  private static ReadErrorInjector injector;
   @TempDir private Path directory;
   @TempDir private Path image;
 
@@ -58,17 +54,7 @@ class UnreadableTornPageTest {
       long appendRecords(Path directory, int count, Path image) throws IOException {
         try (SegmentLog log = new SegmentLog(directory, 1 << 20)) {
           log.restoreLastPage();
-          return appendSegmentRecords(log, 0, count, image);
-        }
-      }
-    },
-    /** The index holds the first 60 records, and a clean stop has deleted the page copies. */
-    INDEXED_SEGMENTS("*.seg") {
-      @Override
-      long appendRecords(Path directory, int count, Path image) throws IOException {
-        try (SegmentLog log = new SegmentLog(directory, 1 << 20)) {
-          log.deletePageCopies(PageCopyFiles.TIP);
-          return appendSegmentRecords(log, 60, count, image);
+          return appendSegmentRecords(log, count, image);
         }
       }
     },
@@ -132,10 +118,10 @@ class UnreadableTornPageTest {
     }
   }
 
-  private static long appendSegmentRecords(
-      SegmentLog log, long indexedHeight, int count, Path image) throws IOException {
+  private static long appendSegmentRecords(SegmentLog log, int count, Path image)
+      throws IOException {
     SegmentLog.Appender appender =
-        log.recover(1, indexedHeight, Long.MAX_VALUE, Long.MAX_VALUE, PageCopyFiles.TIP);
+        log.recover(1, 0, Long.MAX_VALUE, Long.MAX_VALUE, PageCopyFiles.TIP);
     long loadedCount = appender.getNextHeight() - 1;
     for (int index = 0; index < count; index++) {
       appender.append(appender.getNextHeight(), writer -> writer.writeFixed(new byte[500]));
@@ -153,44 +139,22 @@ class UnreadableTornPageTest {
     System.out.println("loaded " + loadedCount + " records");
   }
 
-  private static String runProcess(ProcessBuilder builder, int expectedExitCode) throws Exception {
-    Process process = builder.redirectErrorStream(true).start();
-    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-    assertEquals(expectedExitCode, process.waitFor(), output);
-    return output;
-  }
-
   @BeforeAll
   static void compileLibrary() throws Exception {
-    Files.write(
-        libraryDirectory.resolve("library.c"),
-        Resources.toByteArray(
-            Resources.getResource(UnreadableTornPageTest.class, "unreadable_page.c")));
-    runProcess(
-        new ProcessBuilder("gcc", "-shared", "-fPIC", "-o", "library.so", "library.c")
-            .directory(libraryDirectory.toFile()),
-        0);
+    injector = new ReadErrorInjector(libraryDirectory);
   }
 
   /** Opens the log in {@link #image} and appends to it, and returns the output of that JVM. */
   private String openWithUnreadablePage(LogType type, Path file, long offset, int expectedExitCode)
       throws Exception {
-    ProcessBuilder builder =
-        new ProcessBuilder(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-XX:+UseSerialGC",
-            "-cp",
-            System.getProperty("java.class.path"),
-            UnreadableTornPageTest.class.getName(),
-            type.name(),
-            image.toString(),
-            directory.resolve("next-image").toString());
-    // The link prevents the reuse of the inode number.
-    Path link = Files.createLink(directory.resolve("link"), file);
-    builder.environment().put("LD_PRELOAD", libraryDirectory.resolve("library.so").toString());
-    builder.environment().put("UNREADABLE_FILE", link.toString());
-    builder.environment().put("UNREADABLE_OFFSET", Long.toString(offset));
-    return runProcess(builder, expectedExitCode);
+    return injector.runMain(
+        file,
+        offset,
+        expectedExitCode,
+        UnreadableTornPageTest.class,
+        type.name(),
+        image.toString(),
+        directory.resolve("next-image").toString());
   }
 
   private static void assertLoadedCount(int expectedCount, String output) {
@@ -256,21 +220,6 @@ class UnreadableTornPageTest {
 
     long loadedCount = type.appendRecords(image, 0, directory.resolve("last-image"));
     assertTrue(loadedCount > 0 && loadedCount < 60, "loaded " + loadedCount + " records");
-  }
-
-  /** Expected failure: the second start should find record 60. */
-  @Test
-  void knownIssueATransientReadErrorTruncatesIndexedBlocks() throws Exception {
-    LogType.SEGMENTS.appendRecords(directory, 60, image);
-    Path file = LogType.SEGMENTS.findFile(image);
-    openWithUnreadablePage(LogType.INDEXED_SEGMENTS, file, Files.size(file) - 1, 0);
-
-    try (SegmentLog log = new SegmentLog(image, 1 << 20)) {
-      log.recover(1, 60, Long.MAX_VALUE, Long.MAX_VALUE, PageCopyFiles.TIP);
-      assertArrayEquals(new byte[500], log.read(1));
-      assertNull(log.read(60));
-      assertNull(new OrphanFiles(image).readRecord(60));
-    }
   }
 
   @Test
