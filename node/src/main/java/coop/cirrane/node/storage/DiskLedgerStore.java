@@ -27,7 +27,6 @@ import coop.cirrane.node.disk.StorageException;
 import coop.cirrane.node.storage.Manifest.Position;
 import coop.cirrane.node.storage.database.BufferedDatabase;
 import coop.cirrane.node.storage.database.RocksDatabase.Table;
-import coop.cirrane.node.storage.segment.OrphanFiles;
 import coop.cirrane.node.storage.segment.PageCopyFiles;
 import coop.cirrane.node.storage.segment.SegmentLog;
 import java.io.IOException;
@@ -64,7 +63,6 @@ public final class DiskLedgerStore implements LedgerStore {
   private final Runnable requestRebuild;
   private final Executor logWriter;
   private final long recoveredHeight;
-  private final OrphanFiles orphans;
 
   /**
    * {@code logWriter} writes appended blocks to the log. {@code requestRebuild} makes the next
@@ -114,7 +112,6 @@ public final class DiskLedgerStore implements LedgerStore {
             Long.MAX_VALUE,
             PageCopyFiles.TIP);
     recoveredHeight = tipAppender.getNextHeight() - 1;
-    orphans = new OrphanFiles(log.getDirectory());
     if (manifest.gap().isPresent()) {
       markGapEnd();
     }
@@ -376,9 +373,9 @@ public final class DiskLedgerStore implements LedgerStore {
     return manifest.holdsBlock(height) ? blocks.find(height) : Optional.empty();
   }
 
-  /** Returns a block that a start has taken out of the log. It may be of another chain. */
+  /** Returns a block that has been taken out of the log. It may be of another chain. */
   Optional<ArchivedBlock> findOrphanedBlock(long height) {
-    return Optional.ofNullable(orphans.readRecord(height))
+    return Optional.ofNullable(log.getOrphans().readRecord(height))
         .map(record -> ByteReader.decode(record, ArchivedBlock::read));
   }
 

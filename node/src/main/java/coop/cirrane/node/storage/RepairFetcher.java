@@ -91,18 +91,30 @@ record RepairFetcher(
     }
   }
 
+  /** Returns this node's own copy in an orphan, unless it is of another chain. */
+  Optional<ArchivedBlock> findOrphanedBlock(long height, Optional<ArchivedBlock> child) {
+    return storage
+        .getStore()
+        .findOrphanedBlock(height)
+        .filter(archived -> isOnChain(archived, child));
+  }
+
   private boolean isAuthentic(ProvedBlock proved, Optional<ArchivedBlock> child) {
     ArchivedBlock archived = proved.archived();
+    return isOnChain(archived, child)
+        && hasAuthenticEntries(proved)
+        && hasAuthenticBatch(archived)
+        && hasAuthenticChanges(archived);
+  }
+
+  private boolean isOnChain(ArchivedBlock archived, Optional<ArchivedBlock> child) {
     Digest hash = archived.block().hash();
     boolean isLinked =
         child
             .map(block -> block.header().parentHash().equals(hash))
             .orElseGet(() -> isProvableWithoutChild(archived));
     return isLinked
-        && archived.head().map(head -> isFinalization(head, archived.header())).orElse(true)
-        && hasAuthenticEntries(proved)
-        && hasAuthenticBatch(archived)
-        && hasAuthenticChanges(archived);
+        && archived.head().map(head -> isFinalization(head, archived.header())).orElse(true);
   }
 
   /** Retired keys can sign a head of a closed epoch, so such a head does not prove its block. */

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -170,9 +171,18 @@ final class Scrubber {
   private void repairSegment(long firstHeight, long endHeight) throws IOException {
     NavigableMap<Long, byte[]> fetched;
     long remainingEndHeight = endHeight;
+    log.getOrphans().discardFailedScans();
     do {
       try (SegmentContents contents = new SegmentContents(log.getPath(firstHeight), firstHeight)) {
         fetched = fetchMissingBlocks(contents, firstHeight, remainingEndHeight);
+        if (fetched.isEmpty() && servesAllRecords(contents, firstHeight, remainingEndHeight)) {
+          return;
+        }
+        // A read error can be transient, so a record without a replacement must stay on the disk.
+        if (contents.hasReadFailure()
+            && fetched.size() < countMissingRecords(contents, firstHeight, remainingEndHeight)) {
+          log.getOrphans().linkFile(log.getPath(firstHeight));
+        }
         long intactEndHeight = firstHeight + contents.getCount();
         Map<Long, byte[]> replacements = fetched;
         SegmentLog.RecordSource source =
@@ -187,7 +197,8 @@ final class Scrubber {
           log.replaceFile(splitHeight, remainingEndHeight, source);
           remainingEndHeight = splitHeight;
         }
-        if (intactEndHeight > firstHeight) {
+        if (intactEndHeight > firstHeight
+            || (contents.hasReadFailure() && remainingEndHeight > firstHeight)) {
           log.replaceFile(firstHeight, intactEndHeight, source);
         }
       }
@@ -195,6 +206,20 @@ final class Scrubber {
       LOG.warn("Rewrote {} with {} blocks from peers", log.getPath(firstHeight), fetched.size());
     } while (!fetched.isEmpty()
         && findLastDamagedHeight(firstHeight, remainingEndHeight) >= firstHeight);
+  }
+
+  /** A damaged footer hides intact records, which a rewrite restores without a peer. */
+  private boolean servesAllRecords(SegmentContents contents, long firstHeight, long endHeight) {
+    return LongStream.range(firstHeight, endHeight)
+        .filter(contents::hasRecord)
+        .allMatch(height -> store.getBlocks().readRecord(height) != null);
+  }
+
+  private static long countMissingRecords(
+      SegmentContents contents, long firstHeight, long endHeight) {
+    return LongStream.range(firstHeight, endHeight)
+        .filter(height -> !contents.hasRecord(height))
+        .count();
   }
 
   private NavigableMap<Long, byte[]> fetchMissingBlocks(
@@ -223,7 +248,11 @@ final class Scrubber {
           childRecord == null
               ? store.findArchivedBlock(height + 1)
               : Optional.of(ByteReader.decode(childRecord, ArchivedBlock::read));
-      List<ArchivedBlock> blocks = fetcher.fetchBlocks(height, missingCount, child);
+      Optional<ArchivedBlock> orphaned = fetcher.findOrphanedBlock(height, child);
+      List<ArchivedBlock> blocks =
+          orphaned.isPresent()
+              ? List.of(orphaned.get())
+              : fetcher.fetchBlocks(height, missingCount, child);
       if (blocks.isEmpty()) {
         LOG.error("No peer delivered block {}; it stays unavailable on this node", height);
         // The rest of this run needs that block's hash. Earlier runs do not, and a peer may be

@@ -3,8 +3,6 @@ package coop.cirrane.node.storage;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import coop.cirrane.core.codec.ByteReader;
-import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.node.storage.segment.SegmentContents;
 import coop.cirrane.node.storage.segment.SegmentFile;
 import java.io.IOException;
@@ -13,7 +11,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -135,22 +132,8 @@ class ScatteredDamageTest {
   }
 
   private long repairBlocks(LedgerStorage storage, LedgerStorage peer) throws IOException {
-    AtomicReference<StorageMaintenance> receiver = new AtomicReference<>();
     try (StorageMaintenance maintenance =
-        new StorageMaintenance(
-            storage,
-            sample.scheme(),
-            TestNetwork.getNodeId(0),
-            Optional.empty(),
-            (peerId, message) -> {
-              StorageMessage request = ByteReader.decode(message.encode(), StorageMessage::read);
-              StorageMessage.Body response =
-                  new HistoryServer(peer, false)
-                      .createResponse((StorageMessage.Request) request.body());
-              requireNonNull(receiver.get())
-                  .onMessage(peerId, new StorageMessage(request.requestId(), response).encode());
-            })) {
-      receiver.set(maintenance);
+        TestRepairs.createMaintenance(storage, sample.scheme(), peer)) {
       maintenance.getScrubber().scrubSegment(1);
       return maintenance.getScrubber().getRepairedBlockCount();
     }

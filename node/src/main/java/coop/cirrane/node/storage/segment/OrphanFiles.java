@@ -1,5 +1,6 @@
 package coop.cirrane.node.storage.segment;
 
+import coop.cirrane.node.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,32 +13,74 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * The files that {@link SegmentLog#recover} has taken out of a log because of a missing record.
- * They can hold the only intact copy of a later record. Thread-safe.
+ * The files that have left a {@link SegmentLog} because of a missing or unreadable record. They can
+ * hold the only intact copy of a later record, or of that one if its read error is transient.
+ * Thread-safe.
  */
 public final class OrphanFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(OrphanFiles.class);
   private static final Pattern NAME = Pattern.compile("[0-9]{16}\\.seg(\\.[0-9]+)?\\.orphan");
 
   private final NavigableMap<Long, List<Path>> pathsByFirstHeight = new TreeMap<>();
-  private final Map<Path, int[]> scannedOffsets = new HashMap<>();
+  private final Map<Path, SegmentFile.Scan> scans = new HashMap<>();
 
-  public OrphanFiles(Path directory) throws IOException {
+  OrphanFiles(Path directory) throws IOException {
+    loadPaths(directory);
+  }
+
+  synchronized void loadPaths(Path directory) throws IOException {
+    pathsByFirstHeight.clear();
     try (Stream<Path> paths = Files.list(directory)) {
       paths
           .filter(path -> NAME.matcher(path.getFileName().toString()).matches())
           .sorted()
-          .forEach(
-              path ->
-                  pathsByFirstHeight
-                      .computeIfAbsent(SegmentFile.parseFirstHeight(path), _ -> new ArrayList<>())
-                      .add(path));
+          .forEach(this::addPath);
     }
   }
 
+  /** The name is reused if the operator has deleted an earlier orphan. */
+  private void addPath(Path path) {
+    scans.remove(path);
+    getPaths(path).add(path);
+  }
+
+  private List<Path> getPaths(Path segment) {
+    return pathsByFirstHeight.computeIfAbsent(
+        SegmentFile.parseFirstHeight(segment), _ -> new ArrayList<>());
+  }
+
+  /** Durably renames {@code source}, which is a version of {@code segment}, to an orphan. */
+  synchronized void moveFile(Path source, Path segment) throws IOException {
+    Path path = findUnusedPath(segment);
+    DurableFiles.renameFile(source, path);
+    addPath(path);
+  }
+
+  /** Durably links {@code segment} as an orphan. A copy would lack its unreadable pages. */
+  public synchronized void linkFile(Path segment) throws IOException {
+    List<Path> paths = getPaths(segment);
+    boolean isLinked = false;
+    for (Path path : paths) {
+      isLinked |= Files.exists(path) && Files.isSameFile(path, segment);
+    }
+    if (!isLinked) {
+      addPath(Files.createLink(findUnusedPath(segment), segment));
+      LOG.warn("Cannot read all of {}; keeping it as {}", segment, paths.getLast());
+    }
+    DurableFiles.syncParent(segment);
+  }
+
+  /** Makes the next reads search the pages again that were unreadable. */
+  public synchronized void discardFailedScans() {
+    scans.values().removeIf(SegmentFile.Scan::hasReadFailure);
+  }
+
   /** Returns a path for an orphan of {@code segment} that no earlier orphan has. */
-  static Path findUnusedPath(Path segment) {
+  private static Path findUnusedPath(Path segment) {
     Path path = segment.resolveSibling(segment.getFileName() + ".orphan");
     for (int number = 2; Files.exists(path); number++) {
       path = segment.resolveSibling(segment.getFileName() + "." + number + ".orphan");
@@ -66,21 +109,22 @@ public final class OrphanFiles {
   private byte @Nullable [] readFileRecord(
       Path path, long firstHeight, long height, boolean isNearest) {
     try (SegmentFile file = new SegmentFile(path, firstHeight)) {
-      int[] offsets = scannedOffsets.get(path);
-      if (offsets == null) {
+      int index = (int) (height - firstHeight);
+      SegmentFile.Scan scan = scans.get(path);
+      if (scan == null) {
         try {
           byte[] record = file.readPayload(file.readSealedOffset(height), height);
-          if (record != null || (!isNearest && file.readSealedCount() >= 0)) {
+          int sealedCount = file.readSealedCount();
+          if (record != null || (!isNearest && sealedCount >= 0 && index >= sealedCount)) {
             return record;
           }
         } catch (IOException _) {
           // The scan skips unreadable pages.
         }
-        offsets = file.scan().offsets();
-        scannedOffsets.put(path, offsets);
+        scan = file.scan();
+        scans.put(path, scan);
       }
-      int index = (int) (height - firstHeight);
-      return index < offsets.length ? file.readPayload(offsets[index], height) : null;
+      return index < scan.count() ? file.readPayload(scan.offsets()[index], height) : null;
     } catch (IOException _) {
       return null; // The record is unreadable, or the operator has deleted the file.
     }

@@ -11,11 +11,19 @@ public final class SegmentContents implements Closeable {
   private final @Nullable SegmentFile file;
   private final long firstHeight;
   private final int[] offsets;
+  private final boolean hasReadFailure;
 
   public SegmentContents(Path path, long firstHeight) throws IOException {
     this.firstHeight = firstHeight;
     file = Files.exists(path) ? new SegmentFile(path, firstHeight) : null;
-    offsets = file == null ? new int[0] : file.scan().offsets();
+    SegmentFile.Scan scan = file == null ? SegmentFile.Scan.EMPTY : file.scan();
+    offsets = scan.offsets();
+    hasReadFailure = scan.hasReadFailure();
+  }
+
+  /** Returns whether the file may hold more intact records than could be read. */
+  public boolean hasReadFailure() {
+    return hasReadFailure;
   }
 
   public int getCount() {

@@ -6,6 +6,7 @@ import coop.cirrane.node.disk.ScratchWriter;
 import coop.cirrane.node.disk.UnreadablePages;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -41,6 +42,7 @@ public final class SegmentFile implements Closeable {
 
   private final RandomAccessFile file;
   private final long firstHeight;
+  private long lastFailedOffset = -1;
 
   public SegmentFile(Path path, long firstHeight) throws IOException {
     this(new RandomAccessFile(path.toFile(), "r"), firstHeight);
@@ -142,8 +144,16 @@ public final class SegmentFile implements Closeable {
    *
    * @param offsets by height from the first; {@link #MISSING_OFFSET} where a later frame is intact
    * @param endOffsets the offset after each intact frame
+   * @param lastFailedOffset the highest offset at which a failed read may have hidden a frame, or
+   *     -1
    */
-  public record Scan(int[] offsets, int[] endOffsets) {
+  public record Scan(int[] offsets, int[] endOffsets, long lastFailedOffset) {
+    static final Scan EMPTY = new Scan(new int[0], new int[0], -1);
+
+    boolean hasReadFailure() {
+      return lastFailedOffset >= 0;
+    }
+
     int count() {
       return offsets.length;
     }
@@ -159,6 +169,7 @@ public final class SegmentFile implements Closeable {
     Arrays.fill(offsets, MISSING_OFFSET);
     int count = 0;
     long offset = 0;
+    lastFailedOffset = -1;
     while (count < MAX_RECORD_COUNT && offset >= 0) {
       byte[] payload = findPayload(offset, firstHeight + count);
       if (payload == null) {
@@ -170,7 +181,8 @@ public final class SegmentFile implements Closeable {
         endOffsets[count++] = (int) offset;
       }
     }
-    return new Scan(Arrays.copyOf(offsets, count), Arrays.copyOf(endOffsets, count));
+    return new Scan(
+        Arrays.copyOf(offsets, count), Arrays.copyOf(endOffsets, count), lastFailedOffset);
   }
 
   /** Returns the offset of the next intact frame of at least {@code minHeight}, or -1. */
@@ -178,9 +190,7 @@ public final class SegmentFile implements Closeable {
     long length = file.length();
     for (long start = fromOffset; start < length; start += WINDOW_BYTES) {
       ByteBuffer window =
-          ByteBuffer.wrap(
-              UnreadablePages.readRange(
-                  file, start, (int) Math.min(length - start, WINDOW_BYTES + FRAME_HEADER_BYTES)));
+          readWindow(start, (int) Math.min(length - start, WINDOW_BYTES + FRAME_HEADER_BYTES));
       for (int index = 0; index + FRAME_HEADER_BYTES <= window.limit(); index++) {
         long height = window.getLong(index + 8);
         if (height >= minHeight
@@ -193,18 +203,38 @@ public final class SegmentFile implements Closeable {
     return -1;
   }
 
+  private ByteBuffer readWindow(long offset, int byteCount) {
+    try {
+      return readBytes(offset, byteCount);
+    } catch (IOException _) {
+      lastFailedOffset = Math.max(lastFailedOffset, offset);
+      return ByteBuffer.wrap(UnreadablePages.readRange(file, offset, byteCount));
+    }
+  }
+
   /** Like {@link #readPayload}, but a failed read counts as a damaged frame. */
   private byte @Nullable [] findPayload(long offset, long height) {
     try {
       return readPayload(offset, height);
     } catch (IOException _) {
+      lastFailedOffset = Math.max(lastFailedOffset, offset);
       return null;
     }
   }
 
-  /** Copies the file to {@code target}, with invalid bytes for its unreadable pages. */
-  void copyTo(Path target) throws IOException {
-    UnreadablePages.copyFile(file, target);
+  /**
+   * Copies the file to {@code target}, with invalid bytes for its unreadable pages. Returns whether
+   * every read succeeded.
+   */
+  boolean copyTo(Path target) throws IOException {
+    lastFailedOffset = -1;
+    long length = file.length();
+    try (OutputStream output = Files.newOutputStream(target)) {
+      for (long start = 0; start < length; start += WINDOW_BYTES) {
+        output.write(readWindow(start, (int) Math.min(length - start, WINDOW_BYTES)).array());
+      }
+    }
+    return lastFailedOffset < 0;
   }
 
   public long getLength() throws IOException {

@@ -55,6 +55,7 @@ public final class SegmentLog implements Closeable {
   private final Path directory;
   private final int maxSegmentByteCount;
   private final NavigableMap<Long, Path> files;
+  private final OrphanFiles orphans;
   private final List<Appender> appenders = new ArrayList<>();
   private final WriteQueue writeQueue = new WriteQueue();
 
@@ -70,6 +71,11 @@ public final class SegmentLog implements Closeable {
     this.directory = Files.createDirectories(directory);
     this.maxSegmentByteCount = maxSegmentByteCount;
     files = SegmentFile.listFiles(directory);
+    orphans = new OrphanFiles(directory);
+  }
+
+  public OrphanFiles getOrphans() {
+    return orphans;
   }
 
   /** Returns the record of {@code height}, or null if it is absent or damaged. */
@@ -172,7 +178,9 @@ public final class SegmentLog implements Closeable {
             "Block {} in {} is damaged; later blocks will be fetched from peers",
             nextHeight,
             entry.getValue());
-        copyFile(firstHeight, OrphanFiles.findUnusedPath(entry.getValue()));
+        createOrphan(firstHeight);
+      } else if (scan.lastFailedOffset() >= getEndOffset(scan, keptCount)) {
+        createOrphan(firstHeight);
       }
       appender.seal();
       // A footer after the last page copy can be unsynced too, so it is written again.
@@ -231,7 +239,7 @@ public final class SegmentLog implements Closeable {
       throws IOException {
     Path path = getPath(firstHeight);
     if (syncedLengths.isEmpty()) {
-      copyFile(firstHeight, path);
+      copyFile(firstHeight, copy -> DurableFiles.renameFile(copy, path));
     } else if (firstHeight >= syncedLengths.lastKey()) {
       try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
         byte[] buffer = new byte[1 << 18];
@@ -247,12 +255,33 @@ public final class SegmentLog implements Closeable {
     }
   }
 
-  /** Atomically and durably creates or replaces {@code target} with a copy of a segment file. */
-  private void copyFile(long firstHeight, Path target) throws IOException {
+  private static int getEndOffset(SegmentFile.Scan scan, int count) {
+    return Arrays.stream(scan.endOffsets(), 0, count).max().orElse(0);
+  }
+
+  /** Preserves all bytes of a file before its truncation. */
+  private void createOrphan(long firstHeight) throws IOException {
+    copyFile(firstHeight, copy -> orphans.moveFile(copy, getPath(firstHeight)));
+  }
+
+  private interface CopyInstaller {
+    void installCopy(Path copy) throws IOException;
+  }
+
+  /**
+   * Passes an exact copy of a file to {@code installer}. If a read fails, the file instead becomes
+   * an orphan, and a copy of its readable pages replaces it.
+   */
+  private void copyFile(long firstHeight, CopyInstaller installer) throws IOException {
+    Path path = getPath(firstHeight);
     Path temporaryPath = directory.resolve(TEMPORARY_FILE_NAME);
-    try (SegmentFile file = new SegmentFile(getPath(firstHeight), firstHeight)) {
-      file.copyTo(temporaryPath);
-      DurableFiles.renameFile(temporaryPath, target);
+    try (SegmentFile file = new SegmentFile(path, firstHeight)) {
+      if (file.copyTo(temporaryPath)) {
+        installer.installCopy(temporaryPath);
+      } else {
+        orphans.linkFile(path);
+        DurableFiles.renameFile(temporaryPath, path);
+      }
     } finally {
       Files.deleteIfExists(temporaryPath);
     }
@@ -269,9 +298,21 @@ public final class SegmentLog implements Closeable {
 
   /** Repairs the pages that the {@link PageCopyFiles} hold. It must precede {@link #recover}. */
   public void restoreLastPage() throws IOException {
+    moveUnreadableFiles();
     for (PageCopyFiles copyFiles : PageCopyFiles.values()) {
       for (String name : copyFiles.names) {
         LastPage.restorePage(directory.resolve(name), SegmentLog::scanRecordIndexes);
+        moveUnreadableFiles();
+      }
+    }
+    orphans.loadPaths(directory);
+  }
+
+  /** Turns the originals that {@link LastPage#restorePage} has replaced into orphans. */
+  private void moveUnreadableFiles() throws IOException {
+    try (var paths = Files.newDirectoryStream(directory, "[0-9]".repeat(16) + ".seg.unreadable*")) {
+      for (Path path : paths) {
+        orphans.moveFile(path, getPath(SegmentFile.parseFirstHeight(path)));
       }
     }
   }
@@ -363,9 +404,9 @@ public final class SegmentLog implements Closeable {
     }
   }
 
-  private static void moveAside(Path path) throws IOException {
+  private void moveAside(Path path) throws IOException {
     LOG.warn("{} does not continue the stored chain; renaming it", path);
-    Files.move(path, OrphanFiles.findUnusedPath(path));
+    orphans.moveFile(path, path);
   }
 
   /** Writes the records of {@link Appender#enqueue}, without a sync. */
@@ -518,7 +559,7 @@ public final class SegmentLog implements Closeable {
     public void openFile() throws IOException {
       synchronized (SegmentLog.this) {
         if (file == null) {
-          reopen(firstHeight, new SegmentFile.Scan(new int[0], new int[0]), 0);
+          reopen(firstHeight, SegmentFile.Scan.EMPTY, 0);
           truncateFile();
         }
       }
@@ -560,7 +601,7 @@ public final class SegmentLog implements Closeable {
       firstHeight = newFirstHeight;
       offsets = scan.offsets();
       count = keptCount;
-      endOffset = Arrays.stream(scan.endOffsets(), 0, keptCount).max().orElse(0);
+      endOffset = getEndOffset(scan, keptCount);
       file = new RandomAccessFile(path.toFile(), "rw");
       file.seek(endOffset);
       files.put(firstHeight, path);

@@ -1,6 +1,7 @@
 package coop.cirrane.node.storage.segment;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -41,7 +42,7 @@ class UnreadablePageTest {
     };
     try (SegmentFile file = new SegmentFile(failingFile, 1)) {
       assertArrayEquals(expectedOffsets, file.scan().offsets());
-      file.copyTo(directory.resolve("copy"));
+      assertFalse(file.copyTo(directory.resolve("copy")));
     }
     try (SegmentFile copy = new SegmentFile(directory.resolve("copy"), 1)) {
       assertArrayEquals(expectedOffsets, copy.scan().offsets());
