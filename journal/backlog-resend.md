@@ -15,7 +15,7 @@ waste. Beyond what blocks have recently taken of its members, a node now sends o
 **Cost.** At 600 nodes, a burst above 64 KiB at one node starts over several blocks, while the measured rate grows.
 
 **Limit.** A node always sends one proposal. By arithmetic, over 380 nodes that each hold one of 128 KiB at once still exceed the 48 MiB.
-That was not run.
+That was not run on real nodes; `InboundLimitsTest.knownIssueOneLargeProposalPerPeerClosesConnections` shows it on the transport.
 
 **Real processes.** 21 nodes at 100 Mbit/s opened 3,328 proposals of 45 KB in 68 and 73 s, at a steady rate and without a closed connection. The load average was about
 160 on 32 cores. An earlier run on a loaded machine had not finished after 90 s. The original test measured under 39 s when the nodes submit one after another. By

@@ -15,3 +15,4 @@ whoever takes the next turn serves all that wait. The two new state rows exist o
 
 **Limit.** A node that loses its journal again within the year, while the bucket is empty again, still waits up to a day. The ledger cannot tell it from a faulty node that only
 claims the loss, so any bound on boundaries refuses some honest request.
+`WipedVoterTest.knownIssueANodeThatIsWipedAgainWaitsForTheSharedEpochRequests` shows it.

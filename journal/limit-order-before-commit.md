@@ -11,5 +11,6 @@ They can observe the order of opening, and a rule could supersede a change whose
 
 **A late yes.** It cannot change the outcome. A late record is escalated, whatever its choice. [So is a set](late-yes-omitted.md).
 A rule's yes that misses its batch gets no late record, and a node drops a late yes while 2,048 choices wait: a slow node would otherwise add 33 bytes to every decision.
+`LateYesLimitTest` shows the dropped choices.
 
 **Result.** One faulty leader no longer omits a yes. A first draft called the first two impossible to fix, which an independent model-run review refuted.

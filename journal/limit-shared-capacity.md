@@ -1,6 +1,6 @@
 # Faulty members and signers can use up shared capacity
 
-**Found by** an independent model-run review of the code. Both points rest on reading, and neither was run.
+**Found by** an independent model-run review of the code. Neither point was run on real nodes.
 
 **Open batches.** Two members can fill the shared part, which leaves every other pair of a member and a type its reserve: 33 batches with 140 members. Batches bound the
 state's memory, and an open proposal is never evicted. The guarantees of all 980 pairs must therefore fit in the total at once, and 33 is already two-thirds of an equal
@@ -12,4 +12,4 @@ leaves, and each costs every node the same work, so ignoring them would overload
 
 **Frequent boundaries** no longer starve the oldest proposals; see [backlog-delays-ballots-after-boundary.md](backlog-delays-ballots-after-boundary.md).
 
-**Result.** No change.
+**Result.** No change. `QuotaTest.knownIssueTwoMembersLimitAnotherToItsReserveOfBatches` shows the first point on the ledger.

@@ -11,3 +11,4 @@
 **Cost.** An exact `1E+11` must be written in full or as `1e11`, and the text `SAND` needs JSON quotes.
 
 **Limit.** `Gen 12` stays refused on purpose, since it has the form of `Okt 15`; JSON quotes avoid that. The list of booleans does not cover every language.
+`knownIssueALocalizedValueIsSignedAsText` shows one that it lacks.

@@ -19,3 +19,4 @@ That includes the cells to the right of a type column that is not the first: a f
 **Cost.** A real note with a further line such as `north, peak, 15` must be written on one line.
 
 **Limit.** Both readings are valid CSV, so the check is a heuristic. It misses a row with a text value and an unknown type that has no underscore, which would be refused by itself.
+`knownIssueAStrayQuoteHidesATextRowOfAnUnknownType` shows it.

@@ -85,6 +85,21 @@ class QuotaTest {
     assertEquals(Optional.empty(), check(1, STALLED, "1"));
   }
 
+  @Test
+  void knownIssueTwoMembersLimitAnotherToItsReserveOfBatches() {
+    for (String type : List.of(RULE, STALLED, ProposalType.TARIFF_PARAMETER)) {
+      for (int count = 0; count < OpenLimits.BATCHES.perMemberAndType(); count++) {
+        chain.openBatch(createProposal(1, type, "1"));
+        chain.openBatch(createProposal(2, type, "1"));
+      }
+    }
+    int batchCount = 0;
+    for (; check(3, RULE, "1").isEmpty(); batchCount++) {
+      chain.openBatch(createProposal(3, RULE, "1"));
+    }
+    assertEquals(OpenLimits.BATCHES.getReservedShare(chain.getState().epoch()), batchCount);
+  }
+
   @ParameterizedTest(name = "countsBatches={0}")
   @ValueSource(booleans = {false, true})
   void appliesEachLimitOnlyBeyondTheReservedShare(boolean countsBatches) {

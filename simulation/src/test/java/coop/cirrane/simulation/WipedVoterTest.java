@@ -101,14 +101,32 @@ class WipedVoterTest extends ClusterTest {
     }
   }
 
-  @Test
-  void aWipedNodeGetsAnEpochAfterAFaultyNodeHasUsedAllThatItCan() {
+  private void passProposalWithReservedRequest() {
     openProposal(RulesVersion.THIRD);
     exhaustEpochRequests();
     choices[0] = Choice.YES;
     wipeNode(0);
     assertEquals(Outcome.PASSED, client.waitForOutcome(proposal, Duration.ofMinutes(6)));
+  }
+
+  @Test
+  void aWipedNodeGetsAnEpochAfterAFaultyNodeHasUsedAllThatItCan() {
+    passProposalWithReservedRequest();
     assertEquals(EpochRequests.BURST_COUNT + 2, getEpoch().number());
+  }
+
+  @Test
+  void knownIssueANodeThatIsWipedAgainWaitsForTheSharedEpochRequests() {
+    passProposalWithReservedRequest();
+    Arrays.setAll(choices, index -> index >= 1 && index <= 4 ? Choice.YES : Choice.BLANK);
+    proposal = client.submit(ProposalType.DISPATCH_RULE, Duration.ofMinutes(12));
+    advanceSeconds(3);
+    choices[0] = Choice.YES;
+    wipeNode(0);
+    assertEquals(
+        Outcome.EXPIRED,
+        client.waitForOutcome(proposal, Duration.ofMinutes(13)),
+        "once this bug is fixed, expect PASSED");
   }
 
   @Test

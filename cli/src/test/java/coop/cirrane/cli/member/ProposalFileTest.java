@@ -252,6 +252,24 @@ class ProposalFileTest {
     assertEquals(3, proposal.get("expected_version").longValue());
   }
 
+  /** The author meant a price in Romanian lei, and the Indonesian for true. */
+  @ParameterizedTest
+  @ValueSource(strings = {"lei 15", "BENAR"})
+  void knownIssueALocalizedValueIsSignedAsText(String cell) throws IOException {
+    readsAShortNameAsText(cell);
+  }
+
+  @Test
+  void knownIssueAStrayQuoteHidesATextRowOfAnUnknownType() throws IOException {
+    String table = "type,key,value,notes\ndispatch_rule,a,on,%sold\ndispatch,b,off,pipe 5\"";
+    signFile("a.csv", table.formatted("")).assertBadInput("line 3");
+    Files.delete(directory.resolve("member.key"));
+    assertEquals(
+        List.of("a"),
+        signFile("a.csv", table.formatted("\"")).assertExitCode(0).findValuesAsText("key"),
+        "once this bug is fixed, expect a refusal");
+  }
+
   /** The author meant the price 2,15 without a version. */
   @Test
   void knownIssueASplitNumberFillsAnOmittedVersionCell() throws IOException {

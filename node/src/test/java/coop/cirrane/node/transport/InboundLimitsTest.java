@@ -36,21 +36,41 @@ class InboundLimitsTest {
   private final AtomicLong timeNs = new AtomicLong();
   private Duration deliveryTime = Duration.ZERO;
 
+  private static List<Connection> openConnections(
+      TransportFixture fixture, int count, List<Connection> closedConnections) throws IOException {
+    TransportFixture.Endpoint endpoint = fixture.start(0);
+    PeerTls tls = new PeerTls(fixture.keys.getFirst(), _ -> false);
+    List<Connection> connections = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      EmbeddedChannel channel = new EmbeddedChannel(new ChannelInboundHandlerAdapter());
+      Connection connection =
+          new Connection(endpoint.transport, endpoint.thread, channel, tls, null);
+      channel.closeFuture().addListener(_ -> closedConnections.add(connection));
+      connections.add(connection);
+    }
+    return connections;
+  }
+
+  /** An honest node sends a new leader at least one proposal, which can have 128 KiB. */
+  @ParameterizedTest
+  @CsvSource({"380, false", "400, true"})
+  void knownIssueOneLargeProposalPerPeerClosesConnections(int peerCount, boolean expectsClose)
+      throws IOException {
+    try (TransportFixture fixture = new TransportFixture(4)) {
+      IncompleteFrames frames = new IncompleteFrames();
+      List<Connection> closedConnections = new ArrayList<>();
+      openConnections(fixture, peerCount, closedConnections)
+          .forEach(connection -> frames.updateBufferedBytes(connection, 128 << 10));
+      assertEquals(expectsClose, !closedConnections.isEmpty());
+    }
+  }
+
   @Test
   void closesTheOldestConnectionWhenIncompleteFramesExceedTheTotal() throws IOException {
     try (TransportFixture fixture = new TransportFixture(4)) {
-      TransportFixture.Endpoint endpoint = fixture.start(0);
-      PeerTls tls = new PeerTls(fixture.keys.getFirst(), _ -> false);
       IncompleteFrames frames = new IncompleteFrames();
-      List<Connection> connections = new ArrayList<>();
       List<Connection> closedConnections = new ArrayList<>();
-      for (int index = 0; index <= FRAME_COUNT; index++) {
-        EmbeddedChannel channel = new EmbeddedChannel(new ChannelInboundHandlerAdapter());
-        Connection connection =
-            new Connection(endpoint.transport, endpoint.thread, channel, tls, null);
-        channel.closeFuture().addListener(_ -> closedConnections.add(connection));
-        connections.add(connection);
-      }
+      List<Connection> connections = openConnections(fixture, FRAME_COUNT + 1, closedConnections);
       connections
           .subList(0, FRAME_COUNT)
           .forEach(connection -> frames.updateBufferedBytes(connection, FRAME_BYTES));
