@@ -4,14 +4,18 @@ Found by an independent model-run test of answers. Under a version 1 policy, a 5
 
 **Cause.** Without `reads_current_value`, the webhook saw the value, and its yes needed no version.
 
-**Fix.** The setting defaults to `true` in both file versions, so that yes needs `expected_version`.
+**Fix.** That yes needs `expected_version` if the key has a value. A model's reading found that a proposal on an unset key could still name a later version, and pass against a value
+that the webhook never saw. It now goes to the operator.
 
-| Alternative | Why not |
-| --- | --- |
-| Exempt a key without a value, so that fewer proposers must change | The first fix. A proposal could name a later version, and two concurrent first values were each approved as if the key were unset. |
-| Approve one open first value per key | By reasoning: other nodes can pass the second without this node, whose yes on the first then counts against a value that it never saw. |
+**Test.** Seen failing without the fix: `yesThatSawTheCurrentValueNeedsItsVersion` and `aVersion1WebhookDoesNotJudgeALaterVersionOfAnUnsetKey` in `WebhookTest`.
 
-**Tests.** Seen failing without the fix, in `WebhookTest`: `yesThatSawTheCurrentValueNeedsItsVersion`, `aVersion1WebhookDoesNotJudgeALaterVersionOfAnUnsetKey`
-and `aVersion1WebhookDoesNotApproveUnversionedFirstValues`. Other cases there and in `PolicyProcessTest` relied on the exemption. They now propose with version 0, and keep their assertions.
+**Cost.** Such proposals go to the operator until the file declares `reads_current_value: false`. The earlier case of large response headers sets one key twice
+under such a file, and passes only with that line.
 
-**Cost.** Under an unchanged version 1 file, a webhook's yes on a proposal without `expected_version` goes to the operator. The changelog has the upgrade step.
+**Still open.** Two concurrent first values of a key need no version (`knownIssueAVersion1WebhookApprovesTwoFirstValuesOfAKey`). Requiring one would leave every new key without
+`expected_version` to the operator, under a released file that has not changed. `reads_current_value: true` or `version: 2` closes it.
+
+**Attempt, undone.** `661e8780` required the version on new keys too, and closed that case. An independent model-run test of the core then showed that an unchanged
+version 1 webhook decided no ordinary proposal on a new key, and that the earlier case of deferred answers failed. Every such deployment had the new fault, while the open one
+needs two concurrent first values and a webhook that reads `current_value`.
+Approving one open first value per key was not built: other nodes can pass the second without this node, whose yes on the first then counts against a value that it never saw.

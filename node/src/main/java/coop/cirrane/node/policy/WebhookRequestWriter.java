@@ -11,6 +11,7 @@ import coop.cirrane.node.policy.rules.PolicyInput;
 import coop.cirrane.node.policy.rules.PolicyJson;
 import coop.cirrane.node.policy.rules.RuleSet;
 import coop.cirrane.node.policy.rules.Verdict;
+import coop.cirrane.node.policy.rules.WebhookEndpoint;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.ByteBufUtil;
@@ -65,7 +66,9 @@ final class WebhookRequestWriter {
     this.origin = origin;
     this.ledger = ledger;
     this.rules = rules;
-    includesCurrent = rules.findWebhook().orElseThrow().readsCurrentValue();
+    includesCurrent =
+        rules.findWebhook().orElseThrow().currentValueUse()
+            != WebhookEndpoint.CurrentValueUse.NEVER;
     try {
       json = Json.MAPPER.createGenerator((OutputStream) new ByteBufOutputStream(body));
     } catch (IOException e) {

@@ -93,7 +93,6 @@ final class PolicyFixture implements AutoCloseable {
       new PriorityQueue<>(
           Comparator.comparingLong(Timer::dueMs).thenComparingLong(Timer::sequence));
   private final Path directory;
-  long defaultExpectedVersion = Proposal.ANY_VERSION;
   private long elapsedMs;
   private long sequence;
 
@@ -197,12 +196,11 @@ final class PolicyFixture implements AutoCloseable {
         "key",
         value,
         chain.getTimeMs() + 3_600_000 + sequence++,
-        defaultExpectedVersion);
+        Proposal.ANY_VERSION);
   }
 
   List<SignedProposal> createProposals(int count) {
-    return Stream.generate(
-            () -> createProposal(new KeyChange(TYPE, "key", "1", defaultExpectedVersion)))
+    return Stream.generate(() -> createProposal(new KeyChange(TYPE, "key", "1")))
         .limit(count)
         .toList();
   }
