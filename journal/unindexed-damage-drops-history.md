@@ -9,12 +9,13 @@ A crash takes the same path for the blocks that the index lacks. The upgrade fro
 **Cause.** `SegmentLog.recover` moved those blocks to `*.orphan`, which nothing read. It overwrote an earlier orphan, and truncated the file before the copy was synced.
 
 **Fix.** An orphan gets an unused name, and is synced before the truncation. Each start executes the orphaned blocks that continue its chain.
+A running node does so when a peer has no next block for it: `ChainSync` verifies and commits them like a peer's segment.
+Before that, four real nodes with different damage stayed halted until a second restart.
 
-**Open.** A running node reads no orphan. If no peer holds the later blocks, the nodes must restart once they have reached the same height.
-Serving orphans to peers would not suffice, since `BlockServer.serveChain` refuses heights above the finalized one.
-`ChainSync.onResponse` could read them when a peer has no segment; that has not been tried.
+**Open.** A node supplies a block only with the intact blocks up to the next head. If every node has damage between the same two heads, none can pass it.
+Heads are up to 64 blocks apart in a compacted file. A fix needs a request for single blocks above the finalized height, which the protocol lacks.
 
-**Test.** `ScatteredDamageTest.aStartExecutesTheBlocksAfterAFilledHole` and `aSecondHoleInAFileDestroysNoIntactBlock` failed without the fix.
-`knownIssueARunningNodeReadsNoOrphanedBlock` shows the open part.
+**Test.** `ScatteredDamageTest.aStartExecutesTheBlocksAfterAFilledHole`, `aSecondHoleInAFileDestroysNoIntactBlock` and `DamagedDiskTest.runningNodesExecuteTheirOrphanedBlocks` failed without the fix.
+`knownIssueNoNodeSuppliesABlockThatDamageSeparatesFromItsHead` shows the open part.
 
 **Cost.** That start takes as long as a rebuild of those blocks, and stores them a second time until the orphans are deleted.

@@ -82,6 +82,15 @@ public interface Ledger {
     return readChain(fromHeight, maxByteCount, ChainSegment.MAX_BLOCK_COUNT);
   }
 
+  /** Returns false if {@link #readOrphanedChain} would be empty. Does not read the disk. */
+  boolean mayHoldOrphanedBlock(long height);
+
+  /**
+   * Like {@link #readChain}, for the blocks that the store has set aside because an earlier one was
+   * damaged. They may be of another chain. Thread-safe.
+   */
+  Optional<ChainSegment> readOrphanedChain(long fromHeight, int maxByteCount);
+
   /** Returns a final block, like {@link LedgerStore#findHistoryBlock}. Thread-safe. */
   Optional<Block> findBlock(long height);
 

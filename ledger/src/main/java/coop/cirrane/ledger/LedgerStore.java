@@ -87,6 +87,16 @@ public interface LedgerStore extends StateReader {
     return readChain(fromHeight, maxByteCount, ChainSegment.MAX_BLOCK_COUNT);
   }
 
+  /** See {@link Ledger#mayHoldOrphanedBlock}. */
+  default boolean mayHoldOrphanedBlock(long height) {
+    return false;
+  }
+
+  /** See {@link Ledger#readOrphanedChain}. */
+  default Optional<ChainSegment> readOrphanedChain(long fromHeight, int maxByteCount) {
+    return Optional.empty();
+  }
+
   /** Returns a consistent view for exporting a checkpoint. Callable from any thread. */
   StateSnapshot openSnapshot();
 

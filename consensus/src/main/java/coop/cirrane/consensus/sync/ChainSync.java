@@ -11,6 +11,7 @@ import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.SegmentVerifier;
 import coop.cirrane.core.epoch.NodeSet;
 import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.ledger.Ledger;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -79,6 +80,7 @@ public final class ChainSync {
 
   private int failureCount;
   private boolean isCommitScheduled;
+  private boolean isReadingOrphans;
 
   public ChainSync(ReplicaContext replica, ForkDetector forkDetector) {
     this.replica = replica;
@@ -205,6 +207,8 @@ public final class ChainSync {
       failureCount++;
       if (pendingLinks.size() > request.pendingLinks().size()) {
         sendRequest(peerId, pendingLinks.getLast().height(), 1, pendingLinks);
+      } else {
+        readOrphanedSegment(context, commitSegment);
       }
       return;
     }
@@ -236,6 +240,40 @@ public final class ChainSync {
         (old, added) -> getLastHeight(added) > getLastHeight(old) ? added : old);
     requestSegments(context);
     scheduleCommit(context, commitSegment);
+  }
+
+  /** After damage on every node, this node's own orphans can hold the only next blocks. */
+  private void readOrphanedSegment(EpochContext context, Consumer<ChainSegment> commitSegment) {
+    Ledger ledger = replica.ledger();
+    long fromHeight = getHeight() + 1;
+    if (isReadingOrphans || isCommitScheduled || !ledger.mayHoldOrphanedBlock(fromHeight)) {
+      return;
+    }
+    isReadingOrphans = true;
+    replica
+        .host()
+        .offloadSearch(
+            () -> ledger.readOrphanedChain(fromHeight, BlockServer.SEGMENT_BYTE_COUNT),
+            result -> {
+              isReadingOrphans = false;
+              ChainSegment segment = result.filter(this::extendsLedger).orElse(null);
+              if (segment != null
+                  && context.isOpen()
+                  && segment.verify(replica.scheme(), context.epoch)) {
+                segments.putIfAbsent(fromHeight, segment);
+                requestSegments(context);
+                scheduleCommit(context, commitSegment);
+              }
+            });
+  }
+
+  private boolean extendsLedger(ChainSegment segment) {
+    return segment
+        .blocks()
+        .getFirst()
+        .header()
+        .parentHash()
+        .equals(replica.getFinalizedState().blockHash());
   }
 
   private boolean isUseful(ChainSegment segment, Request request) {

@@ -286,6 +286,16 @@ public final class StateMachine implements Ledger {
   }
 
   @Override
+  public boolean mayHoldOrphanedBlock(long height) {
+    return getContext().store.mayHoldOrphanedBlock(height);
+  }
+
+  @Override
+  public Optional<ChainSegment> readOrphanedChain(long fromHeight, int maxByteCount) {
+    return getContext().store.readOrphanedChain(fromHeight, maxByteCount);
+  }
+
+  @Override
   public Optional<ChainSegment> readChain(long fromHeight, int maxByteCount, int maxBlockCount) {
     return getContext().store.readChain(fromHeight, maxByteCount, maxBlockCount);
   }

@@ -36,6 +36,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiPredicate;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -391,7 +392,26 @@ public final class DiskLedgerStore implements LedgerStore {
   }
 
   @Override
+  public boolean mayHoldOrphanedBlock(long height) {
+    return log.getOrphans().mayHoldRecord(height);
+  }
+
+  @Override
+  public Optional<ChainSegment> readOrphanedChain(long fromHeight, int maxByteCount) {
+    return collectChain(
+        this::findOrphanedBlock, fromHeight, maxByteCount, ChainSegment.MAX_BLOCK_COUNT);
+  }
+
+  @Override
   public Optional<ChainSegment> readChain(long fromHeight, int maxByteCount, int maxBlockCount) {
+    return collectChain(this::findArchivedBlock, fromHeight, maxByteCount, maxBlockCount);
+  }
+
+  private Optional<ChainSegment> collectChain(
+      LongFunction<Optional<ArchivedBlock>> findBlock,
+      long fromHeight,
+      int maxByteCount,
+      int maxBlockCount) {
     List<Block> chain = new ArrayList<>();
     List<BlockHeader> laterHeaders = new ArrayList<>();
     long byteCount = 0;
@@ -399,8 +419,7 @@ public final class DiskLedgerStore implements LedgerStore {
     int coveredCount = 0;
     for (long height = fromHeight; laterHeaders.size() < ChainSegment.MAX_HEADER_COUNT; height++) {
       boolean isFull = byteCount > maxByteCount || chain.size() == maxBlockCount;
-      ArchivedBlock archived =
-          isFull && head != null ? null : findArchivedBlock(height).orElse(null);
+      ArchivedBlock archived = isFull && head != null ? null : findBlock.apply(height).orElse(null);
       if (archived == null) {
         break;
       }

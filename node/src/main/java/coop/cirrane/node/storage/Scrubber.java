@@ -171,7 +171,6 @@ final class Scrubber {
   private void repairSegment(long firstHeight, long endHeight) throws IOException {
     NavigableMap<Long, byte[]> fetched;
     long remainingEndHeight = endHeight;
-    log.getOrphans().discardFailedScans();
     do {
       try (SegmentContents contents = new SegmentContents(log.getPath(firstHeight), firstHeight)) {
         fetched = fetchMissingBlocks(contents, firstHeight, remainingEndHeight);
@@ -203,7 +202,7 @@ final class Scrubber {
         }
       }
       repairedBlockCount.addAndGet(fetched.size());
-      LOG.warn("Rewrote {} with {} blocks from peers", log.getPath(firstHeight), fetched.size());
+      LOG.warn("Rewrote {} with {} repaired blocks", log.getPath(firstHeight), fetched.size());
     } while (!fetched.isEmpty()
         && findLastDamagedHeight(firstHeight, remainingEndHeight) >= firstHeight);
   }

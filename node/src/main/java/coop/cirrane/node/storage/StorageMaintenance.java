@@ -176,6 +176,7 @@ public final class StorageMaintenance implements AutoCloseable {
   }
 
   void repairReportedBlocks() throws IOException {
+    storage.getLog().getOrphans().discardFailedScans();
     lastLostHeight = scrubber.reportLostFiles();
     if (!storage.getStore().getBlocks().getDamagedHeights().isEmpty()) {
       scrubber.repairReportedBlocks();

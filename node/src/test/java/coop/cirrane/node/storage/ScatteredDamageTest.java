@@ -1,8 +1,11 @@
 package coop.cirrane.node.storage;
 
 import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import coop.cirrane.core.block.ChainSegment;
+import coop.cirrane.ledger.Ledger;
 import coop.cirrane.node.storage.segment.SegmentContents;
 import coop.cirrane.node.storage.segment.SegmentFile;
 import java.io.IOException;
@@ -58,15 +61,40 @@ class ScatteredDamageTest {
     }
   }
 
-  /** See journal/unindexed-damage-drops-history.md. */
   @Test
-  void knownIssueARunningNodeReadsNoOrphanedBlock() throws IOException {
+  void aRunningNodeReadsItsOrphanedBlocks() throws IOException {
     sample.openFilledStorage(firstData).close();
     try (LedgerStorage storage = rebuildWithDamage(firstData, 20)) {
-      // The only peer stopped before its own damaged block, 40.
-      sample.copyTo(storage.getLedger(), 39);
-      assertEquals(39, storage.getLedger().getFinalizedState().height());
-      assertEquals(Optional.empty(), storage.getLedger().readChain(40, 0));
+      assertEquals(Optional.empty(), storage.getLedger().readOrphanedChain(20, 0));
+      assertArrayEquals(
+          sample.chain().ledger().readChain(40, 0).orElseThrow().encode(),
+          storage.getLedger().readOrphanedChain(40, 0).orElseThrow().encode());
+    }
+  }
+
+  /**
+   * Expected failure: the second node should also supply block 40 if that has no head. Neither node
+   * can pass its damage without it. See journal/unindexed-damage-drops-history.md.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void knownIssueNoNodeSuppliesABlockThatDamageSeparatesFromItsHead(boolean hasHead)
+      throws Exception {
+    try (LedgerStorage storage = sample.openStorage(firstData)) {
+      Ledger ledger = storage.getLedger();
+      sample.copyTo(ledger, 39);
+      ChainSegment segment = sample.chain().ledger().readChain(40, 0).orElseThrow();
+      ledger.commit(
+          ledger.execute(ledger.getFinalizedState(), segment.blocks().getFirst()),
+          hasHead ? Optional.of(segment.head()) : Optional.empty());
+      sample.copyTo(ledger, sample.getHeight());
+    }
+    TestFiles.copyDirectory(firstData, secondData);
+    try (LedgerStorage first = rebuildWithDamage(firstData, 40);
+        LedgerStorage second = rebuildWithDamage(secondData, 41)) {
+      assertEquals(Optional.empty(), first.getLedger().readOrphanedChain(40, 0));
+      assertEquals(40, second.getLedger().getFinalizedState().height());
+      assertEquals(hasHead, second.getLedger().readChain(40, 0).isPresent());
     }
   }
 

@@ -124,6 +124,16 @@ record MeteredLedger(
   }
 
   @Override
+  public boolean mayHoldOrphanedBlock(long height) {
+    return ledger.mayHoldOrphanedBlock(height);
+  }
+
+  @Override
+  public Optional<ChainSegment> readOrphanedChain(long fromHeight, int maxByteCount) {
+    return ledger.readOrphanedChain(fromHeight, maxByteCount);
+  }
+
+  @Override
   public Optional<ChainSegment> readChain(long fromHeight, int maxByteCount, int maxBlockCount) {
     return ledger.readChain(fromHeight, maxByteCount, maxBlockCount);
   }

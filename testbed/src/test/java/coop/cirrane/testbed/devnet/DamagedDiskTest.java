@@ -4,6 +4,7 @@ import static coop.cirrane.cli.CommandResult.runCommand;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.google.common.primitives.Bytes;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.cli.CommandResult;
 import coop.cirrane.cli.weights.WeightTable;
 import coop.cirrane.core.entry.Entry;
@@ -12,6 +13,7 @@ import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.node.CirraneNode;
 import coop.cirrane.node.config.NodeConfig;
 import coop.cirrane.node.runtime.Resources;
+import coop.cirrane.node.storage.LedgerStorage;
 import coop.cirrane.node.storage.TestFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,7 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Four real nodes in one process, one of which has a damaged block. */
+/** Four real nodes in one process, with damaged blocks. */
 class DamagedDiskTest {
   @TempDir private Path directory;
   private final List<CirraneNode> nodes = new ArrayList<>();
@@ -40,8 +42,7 @@ class DamagedDiskTest {
     assertEquals(expected, result.exitCode(), result.toString());
   }
 
-  @Test
-  void nodeServesTheReceiptFromPeersAndRepairsItself() throws IOException {
+  private Devnet startNetwork() throws IOException {
     Devnet devnet = new Devnet(directory.resolve("network"));
     new NetworkCreator(
             devnet,
@@ -50,40 +51,94 @@ class DamagedDiskTest {
             null,
             new NodeOverrides())
         .createNetwork(WeightTable.createUniform(4));
-    List<DevnetNode> descriptions = devnet.readNodes();
-    for (DevnetNode node : descriptions) {
+    for (DevnetNode node : devnet.readNodes()) {
       nodes.add(CirraneNode.start(NodeConfig.read(devnet.getConfigFile(node.nodeId()))));
     }
-    DevnetNode damaged = descriptions.getFirst();
+    return devnet;
+  }
+
+  @CanIgnoreReturnValue
+  private Entry.Decision passProposal(Devnet devnet, String key) throws IOException {
+    DevnetNode node = devnet.readNodes().getFirst();
     Path genesis = devnet.getGenesisFile();
-    Path receiptFile = directory.resolve("receipt.json");
+    Path receiptFile = directory.resolve(key + ".json");
     assertExitCode(
         0,
         "propose",
         "--node",
-        damaged.apiUrl(),
+        node.apiUrl(),
         "--genesis",
         genesis,
         "--member-key",
-        devnet.getMemberKeyFile(damaged.memberId()),
+        devnet.getMemberKeyFile(node.memberId()),
         "--type",
         "dispatch_rule",
         "--key",
-        "reserve",
+        key,
         "--value",
         "1",
         "--receipt",
         receiptFile,
         "--timeout",
         "120s");
-    Entry.Decision decision =
-        (Entry.Decision) Json.readFile(receiptFile, Receipt.class).entry().content();
+    return (Entry.Decision) Json.readFile(receiptFile, Receipt.class).entry().content();
+  }
 
-    NodeConfig config = nodes.getFirst().getConfig();
-    nodes.getFirst().close();
+  private static void damageBlock(NodeConfig config, Entry.Decision decision) throws IOException {
     Path segment = TestFiles.listSegments(config.dataDirectory()).getFirst();
     TestFiles.flipBit(
         segment, Bytes.indexOf(Files.readAllBytes(segment), decision.ballotsHash().toBytes()));
+  }
+
+  private static void awaitReceipts(Devnet devnet, Entry.Decision decision) throws IOException {
+    for (DevnetNode node : devnet.readNodes()) {
+      assertExitCode(
+          0,
+          "receipt",
+          decision.proposalId(),
+          "--node",
+          node.apiUrl(),
+          "--genesis",
+          devnet.getGenesisFile(),
+          "--timeout",
+          "120s");
+    }
+  }
+
+  /** No node's log reaches the last decision, so only an orphan can supply it. */
+  @Test
+  void runningNodesExecuteTheirOrphanedBlocks() throws IOException {
+    Devnet devnet = startNetwork();
+    Entry.Decision first = passProposal(devnet, "first");
+    awaitReceipts(devnet, first);
+    Entry.Decision last = passProposal(devnet, "last");
+    awaitReceipts(devnet, last);
+    List<NodeConfig> configs = nodes.stream().map(CirraneNode::getConfig).toList();
+    nodes.forEach(CirraneNode::close);
+    nodes.clear();
+    for (NodeConfig config : configs) {
+      damageBlock(config, nodes.size() < 2 ? first : last);
+      LedgerStorage.deleteDirectory(config.dataDirectory().resolve(LedgerStorage.INDEX_DIRECTORY));
+      // On a longer ledger, consensus has overwritten its copies of these blocks.
+      LedgerStorage.deleteDirectory(config.dataDirectory().resolve("blocks"));
+      nodes.add(CirraneNode.start(config));
+    }
+
+    passProposal(devnet, "new");
+    awaitReceipts(devnet, last);
+  }
+
+  @Test
+  void nodeServesTheReceiptFromPeersAndRepairsItself() throws IOException {
+    Devnet devnet = startNetwork();
+    List<DevnetNode> descriptions = devnet.readNodes();
+    DevnetNode damaged = descriptions.getFirst();
+    Path genesis = devnet.getGenesisFile();
+    Entry.Decision decision = passProposal(devnet, "reserve");
+
+    NodeConfig config = nodes.getFirst().getConfig();
+    nodes.getFirst().close();
+    damageBlock(config, decision);
     assertExitCode(1, "audit", "--data-dir", config.dataDirectory(), "--genesis", genesis);
     nodes.set(0, CirraneNode.start(config));
 

@@ -9,7 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,7 @@ public final class OrphanFiles {
   private static final Logger LOG = LoggerFactory.getLogger(OrphanFiles.class);
   private static final Pattern NAME = Pattern.compile("[0-9]{16}\\.seg(\\.[0-9]+)?\\.orphan");
 
-  private final NavigableMap<Long, List<Path>> pathsByFirstHeight = new TreeMap<>();
+  private final NavigableMap<Long, List<Path>> pathsByFirstHeight = new ConcurrentSkipListMap<>();
   private final Map<Path, SegmentFile.Scan> scans = new HashMap<>();
 
   OrphanFiles(Path directory) throws IOException {
@@ -88,10 +88,18 @@ public final class OrphanFiles {
     return path;
   }
 
+  /** Neither reads the disk nor waits for a read. */
+  public boolean mayHoldRecord(long height) {
+    return !findCandidates(height).isEmpty();
+  }
+
+  private NavigableMap<Long, List<Path>> findCandidates(long height) {
+    return pathsByFirstHeight.subMap(height - SegmentFile.MAX_RECORD_COUNT, false, height, true);
+  }
+
   /** Returns the record of {@code height}, or null if no file has an intact one. */
   public synchronized byte @Nullable [] readRecord(long height) {
-    NavigableMap<Long, List<Path>> candidates =
-        pathsByFirstHeight.subMap(height - SegmentFile.MAX_RECORD_COUNT, false, height, true);
+    NavigableMap<Long, List<Path>> candidates = findCandidates(height);
     for (var entry : candidates.descendingMap().entrySet()) {
       long firstHeight = entry.getKey();
       for (Path path : entry.getValue()) {
