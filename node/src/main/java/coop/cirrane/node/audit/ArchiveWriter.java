@@ -62,8 +62,9 @@ public final class ArchiveWriter implements Closeable {
       Files.createDirectory(staging);
       Map.Entry<Long, Path> lastFile = SegmentFile.listFiles(directory).lastEntry();
       long lastFileHeight = lastFile == null ? 1 : lastFile.getKey();
+      long endHeight = 1;
       if (lastFile != null) {
-        checkLastFile(directory, lastFileHeight);
+        endHeight = checkLastFile(directory, lastFileHeight);
         Files.copy(
             lastFile.getValue(),
             staging.resolve(SegmentFile.formatName(lastFileHeight)),
@@ -71,6 +72,10 @@ public final class ArchiveWriter implements Closeable {
       }
       log = new SegmentLog(staging, LedgerStorage.MAX_SEGMENT_BYTES);
       appender = log.recover(lastFileHeight, lastFileHeight - 1, Long.MAX_VALUE, Long.MAX_VALUE);
+      if (appender.getNextHeight() != endHeight) {
+        log.close();
+        throw new IOException("cannot read block " + appender.getNextHeight() + " in " + staging);
+      }
     } catch (IOException | RuntimeException e) {
       lockFile.close();
       throw e;
@@ -93,10 +98,17 @@ public final class ArchiveWriter implements Closeable {
     }
   }
 
-  /** The recovery would cut the file at its damage and seal it, which would hide the loss. */
-  private static void checkLastFile(Path directory, long firstHeight) throws IOException {
+  /**
+   * Returns the height after the file. The recovery would cut the file at its damage and seal it,
+   * which would hide the loss.
+   */
+  private static long checkLastFile(Path directory, long firstHeight) throws IOException {
     try (SegmentReader reader = new SegmentReader(directory, firstHeight)) {
-      while (reader.readNext() != null) {}
+      long endHeight = firstHeight;
+      while (reader.readNext() != null) {
+        endHeight++;
+      }
+      return endHeight;
     } catch (VerificationException e) {
       throw new VerificationException(
           e.getMessage() + "; move the file away to copy its blocks again");

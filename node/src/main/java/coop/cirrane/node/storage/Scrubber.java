@@ -51,11 +51,13 @@ final class Scrubber {
     NavigableSet<Long> endHeights = log.listFirstHeights();
     endHeights.add(manifest.getContiguous().height() + 1);
     endHeights.add(manifest.tip().height() + 1);
+    Set<Long> truncatedHeights = log.listTruncatedHeights();
+    truncatedHeights.forEach(height -> endHeights.add(height + 1));
     long lastLostHeight = 0;
     for (long endHeight : endHeights) {
       long height = endHeight - 1;
       if (manifest.holdsBlock(height)
-          && !hasFrameOffset(height)
+          && (truncatedHeights.contains(height) || !hasFrameOffset(height))
           && store.getBlocks().readRecord(height) == null) {
         lastLostHeight = height;
       }

@@ -38,8 +38,11 @@ public final class ReadErrorInjector {
             System.getProperty("java.class.path"),
             mainClass.getName());
     builder.command().addAll(List.of(arguments));
-    // The link prevents the reuse of the inode number.
-    Path link = Files.createLink(Files.createTempDirectory(directory, "run").resolve("link"), file);
+    // The link prevents the reuse of the inode number. The JVM can also create the file.
+    Path link =
+        Files.exists(file)
+            ? Files.createLink(Files.createTempDirectory(directory, "run").resolve("link"), file)
+            : file;
     builder.environment().put("LD_PRELOAD", directory.resolve("library.so").toString());
     builder.environment().put("UNREADABLE_FILE", link.toString());
     builder.environment().put("UNREADABLE_OFFSET", Long.toString(offset));

@@ -6,18 +6,19 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-static struct stat bad_file;
+static const char *bad_path;
 static long bad_offset;
 
 __attribute__((constructor)) static void read_environment(void) {
-  if (stat(getenv("UNREADABLE_FILE"), &bad_file)) abort();
+  bad_path = getenv("UNREADABLE_FILE");
   bad_offset = atol(getenv("UNREADABLE_OFFSET")) / 4096 * 4096;
 }
 
 /* Returns 0, or sets errno and returns -1. An offset of -1 is the file position. */
 static int check_range(int fd, long offset, long count) {
-  struct stat file;
-  if (fstat(fd, &file) || file.st_dev != bad_file.st_dev || file.st_ino != bad_file.st_ino) return 0;
+  struct stat file, bad_file;
+  if (fstat(fd, &file) || stat(bad_path, &bad_file)) return 0;
+  if (file.st_dev != bad_file.st_dev || file.st_ino != bad_file.st_ino) return 0;
   if (offset < 0) offset = lseek(fd, 0, SEEK_CUR);
   if (offset >= bad_offset + 4096 || offset + count <= bad_offset) return 0;
   errno = EIO;

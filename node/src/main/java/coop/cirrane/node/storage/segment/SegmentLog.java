@@ -64,6 +64,7 @@ public final class SegmentLog implements Closeable {
 
   private final List<RandomAccessFile> unsyncedSealedFiles = new ArrayList<>();
   private final Queue<Path> cachedSealedPaths = EvictingQueue.create(2 * CACHED_FILE_COUNT);
+  private final Set<Long> truncatedHeights = new TreeSet<>();
   private boolean hasUnsyncedNames = true;
   private @Nullable IOException syncFailure;
 
@@ -183,11 +184,12 @@ public final class SegmentLog implements Closeable {
         createOrphan(firstHeight);
       }
       appender.seal();
+      boolean isSealed = isSealed(firstHeight, scan, keptCount);
       // A footer after the last page copy can be unsynced too, so it is written again.
       boolean staysSealed =
           files.higherKey(firstHeight) != null
               && (syncedLengths.isEmpty() || firstHeight < syncedLengths.lastKey())
-              && isSealed(firstHeight, scan, keptCount);
+              && isSealed;
       int indexedCount = Math.clamp(indexedHeight + 1 - firstHeight, 0, keptCount);
       if (pageCopyFiles != null
           && indexedCount < keptCount
@@ -196,6 +198,7 @@ public final class SegmentLog implements Closeable {
             firstHeight,
             scan.offsets()[indexedCount],
             scan.endOffsets()[keptCount - 1],
+            isSealed,
             syncedLengths);
       }
       if (staysSealed) {
@@ -235,15 +238,21 @@ public final class SegmentLog implements Closeable {
    * would never write them. Synced pages are not overwritten, because that could tear them.
    */
   private void rewriteUnsyncedBytes(
-      long firstHeight, int startOffset, int endOffset, NavigableMap<Long, Long> syncedLengths)
+      long firstHeight,
+      int startOffset,
+      int endOffset,
+      boolean isSealed,
+      NavigableMap<Long, Long> syncedLengths)
       throws IOException {
     Path path = getPath(firstHeight);
-    if (syncedLengths.isEmpty()) {
+    long offset = Math.max(startOffset, syncedLengths.getOrDefault(firstHeight, 0L));
+    // The sync of a sealed file writes no page copy, so it can be synced beyond the last one.
+    if (syncedLengths.isEmpty()
+        || (isSealed && firstHeight >= syncedLengths.lastKey() && offset < endOffset)) {
       copyFile(firstHeight, copy -> DurableFiles.renameFile(copy, path));
     } else if (firstHeight >= syncedLengths.lastKey()) {
       try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
         byte[] buffer = new byte[1 << 18];
-        long offset = Math.max(startOffset, syncedLengths.getOrDefault(firstHeight, 0L));
         for (; offset < endOffset; offset += buffer.length) {
           int byteCount = (int) Math.min(buffer.length, endOffset - offset);
           file.seek(offset);
@@ -360,6 +369,12 @@ public final class SegmentLog implements Closeable {
     return new TreeSet<>(files.keySet());
   }
 
+  /** Returns the last height that an open file held each time another program truncated it. */
+  public synchronized Set<Long> listTruncatedHeights() {
+    appenders.forEach(Appender::detectTruncation);
+    return Set.copyOf(truncatedHeights);
+  }
+
   @FunctionalInterface
   public interface RecordSource {
     byte @Nullable [] readRecord(long height) throws IOException;
@@ -369,8 +384,21 @@ public final class SegmentLog implements Closeable {
   public void replaceFile(long firstHeight, long endHeight, RecordSource source)
       throws IOException {
     Path temporaryPath = directory.resolve(TEMPORARY_FILE_NAME);
+    try {
+      writeSealedFile(temporaryPath, firstHeight, endHeight, source);
+      DurableFiles.renameFile(temporaryPath, getPath(firstHeight));
+    } finally {
+      Files.deleteIfExists(temporaryPath);
+    }
+    synchronized (this) {
+      files.put(firstHeight, getPath(firstHeight));
+    }
+  }
+
+  private static void writeSealedFile(
+      Path path, long firstHeight, long endHeight, RecordSource source) throws IOException {
     int[] offsets = new int[Math.toIntExact(endHeight - firstHeight)];
-    try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(temporaryPath))) {
+    try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(path))) {
       int offset = 0;
       for (int index = 0; index < offsets.length; index++) {
         byte[] record = source.readRecord(firstHeight + index);
@@ -383,10 +411,6 @@ public final class SegmentLog implements Closeable {
         }
       }
       output.write(SegmentFile.encodeFooter(offsets, offsets.length));
-    }
-    DurableFiles.renameFile(temporaryPath, getPath(firstHeight));
-    synchronized (this) {
-      files.put(firstHeight, getPath(firstHeight));
     }
   }
 
@@ -537,6 +561,7 @@ public final class SegmentLog implements Closeable {
           seal();
         }
         openFile();
+        detectTruncation();
         requireNonNull(file).write(frame.array(), 0, frame.limit());
         if (count == offsets.length) {
           offsets = Arrays.copyOf(offsets, Math.max(256, 2 * count));
@@ -584,6 +609,7 @@ public final class SegmentLog implements Closeable {
     public void seal() throws IOException {
       synchronized (SegmentLog.this) {
         if (file != null) {
+          detectTruncation();
           file.write(SegmentFile.encodeFooter(offsets, count));
           unsyncedSealedFiles.add(file);
           cachedSealedPaths.add(getPath(firstHeight));
@@ -607,6 +633,17 @@ public final class SegmentLog implements Closeable {
       files.put(firstHeight, path);
       hasUnsyncedRecords = true;
       hasUnsyncedNames = true;
+    }
+
+    /** Must precede each write, which would restore the length and fill the gap with zeros. */
+    private void detectTruncation() {
+      try {
+        if (file != null && file.length() < endOffset) {
+          truncatedHeights.add(getNextHeight() - 1);
+        }
+      } catch (IOException e) {
+        LOG.warn("Cannot read the length of {}: {}", getPath(firstHeight), e.toString());
+      }
     }
 
     private void truncateFile() throws IOException {
