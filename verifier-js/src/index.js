@@ -6,6 +6,7 @@ import { verifyEvidence } from "./evidence.js";
 import { CONSISTENCY_PROOF, ENTRY_PAGE, EPOCH_CHAIN, EVIDENCE_PROOF, RECEIPT, TRANSITIONS } from "./formats.js";
 import { checkRequiredHead, completeChain, describeHead, parseChain, verifyConsistency, verifyHead } from "./head.js";
 import { parseStrictJson } from "./json.js";
+import { verifyMemberSignatures } from "./proposal.js";
 import { verifyReceipt } from "./receipt.js";
 
 export { FormatError, MissingProofError, NotAProofError, UnsupportedRulesError, VerificationError } from "./errors.js";
@@ -21,14 +22,17 @@ export { addScheduledVersion } from "./schedule.js";
 const PROOF_FIELDS = ["evidence", "old_head", "new_head", "proof", "entry", "head", "body_hash", "signers"];
 /** Unrelated files use those names too, so a proof also has one of these. Each kind has two, and an altered one keeps its verdict. */
 const PROOF_POINTERS = [
-  "/transitions",
-  "/proof/transitions",
+  "/transitions/0/closing_head",
+  "/entries/0/entry/previous_hash",
   "/body_hash",
   "/boundary_hash",
   "/head/body_hash",
+  "/head/boundary_hash",
+  "/old_head/body_hash",
   "/new_head/body_hash",
   "/proof/head/body_hash",
   "/opening_header",
+  "/evidence/epoch",
   "/evidence/first",
 ];
 
@@ -101,6 +105,7 @@ export function verifyProof(genesis, bytes, requiredHead, link, transitions) {
 
 /**
  * Verifies a response of /v1/head or /v1/entries from `knownEpoch` on, and returns its head and that head's epoch.
+ * It proves the proposals of a page without their member signatures, which `verifyProof` checks.
  *
  * @param {Genesis} genesis
  * @param {Uint8Array} bytes the body, which may omit the transitions to `knownEpoch`
@@ -140,6 +145,10 @@ function verifyAgainstOwnHead(genesis, document, transitionLists) {
   if ("entries" in document) {
     const page = parsePage(document);
     const result = verifyEntries(verifyHead(genesis, page.proof), page);
+    verifyMemberSignatures(
+      genesis,
+      page.entries.flatMap(({ proposal }) => proposal ?? []),
+    );
     return { chain: page.proof, result: { kind: /** @type {const} */ ("entries"), ...result } };
   }
   // A response of /v1/head repeats these fields of its head.

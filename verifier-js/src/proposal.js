@@ -1,5 +1,8 @@
+import { fromHex } from "./bytes.js";
 import { checkEqual, checkProof } from "./errors.js";
-import { BASIC_PROPOSAL, hashTagged, PROPOSAL_EXTENSION } from "./formats.js";
+import { BASIC_PROPOSAL, encodeTag, hashTagged, I32, PROPOSAL_EXTENSION } from "./formats.js";
+import { computeRoot } from "./merkle.js";
+import { verifyEd25519 } from "./primitives.js";
 
 /** @import { Epoch } from "./epoch.js" */
 /** @import { KeyChange, Proposal, Receipt } from "./formats.js" */
@@ -33,6 +36,27 @@ export function computeProposalId(proposal) {
   const typedKeys = new Set(changes.map(({ type, key }) => `${type} ${key}`));
   checkProof(typedKeys.size === changes.length, "proposal.changes sets one key twice");
   return hashTagged("extended_proposal_id", encoding);
+}
+
+/**
+ * Checks that each proposal is signed by its member_key. A signature that covers several of them is checked once.
+ *
+ * @param {import("./genesis.js").Genesis} genesis
+ * @param {Receipt["proposal"][]} proposals
+ */
+export function verifyMemberSignatures(genesis, proposals) {
+  const verifiedSets = new Set();
+  for (const proposal of proposals) {
+    const { member_key, set_index, set_size, set_path, signature } = proposal;
+    const setRoot = computeRoot("proposal.set_path", computeProposalId(proposal), set_index, set_size, set_path);
+    const message = encodeTag("proposal_set") + genesis.ledgerId + I32.encode(set_size) + setRoot;
+    const signedSet = member_key + message + signature;
+    checkProof(
+      verifiedSets.has(signedSet) || verifyEd25519(fromHex(member_key), fromHex(message), fromHex(signature)),
+      "proposal.signature is not a signature of proposal.member_key",
+    );
+    verifiedSets.add(signedSet);
+  }
 }
 
 /**

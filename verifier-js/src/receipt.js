@@ -1,12 +1,10 @@
-import { fromHex } from "./bytes.js";
 import { CHOICES } from "./codec.js";
 import { hashHeader, verifyEpochChain } from "./epoch.js";
 import { checkEqual, checkProof } from "./errors.js";
-import { DECISION_ENTRY, encodeTag, expandChoices, hashTagged, I32 } from "./formats.js";
+import { DECISION_ENTRY, expandChoices, hashTagged } from "./formats.js";
 import { describeHead } from "./head.js";
 import { computeRoot } from "./merkle.js";
-import { verifyEd25519 } from "./primitives.js";
-import { computeProposalId, describeDecision, verifyChanges } from "./proposal.js";
+import { computeProposalId, describeDecision, verifyChanges, verifyMemberSignatures } from "./proposal.js";
 import { sumWeights } from "./snapshot.js";
 
 /** @import { Epoch } from "./epoch.js" */
@@ -35,7 +33,8 @@ export function verifyReceipt(genesis, receipt) {
     receipt.inclusion_path,
   );
   checkProof(ledgerRoot === head.ledger_root, "entry and inclusion_path do not lead to head.ledger_root");
-  verifyProposal(genesis, receipt);
+  checkEqual("the ID of proposal", computeProposalId(proposal), entry.proposal_id);
+  verifyMemberSignatures(genesis, [proposal]);
 
   checkEqual("the hash of opening_header", hashHeader(opening_header), entry.opening_hash);
   const isCarried = epoch.rulesVersion > 1 && opening_header.epoch < entry.epoch;
@@ -96,24 +95,6 @@ export function verifyReceipt(genesis, receipt) {
       return { node_id, member_id, weight, choice: CHOICE_NAMES[column[index]], late_choice };
     }),
   };
-}
-
-/**
- * @param {Genesis} genesis
- * @param {Receipt} receipt
- */
-function verifyProposal(genesis, { proposal, entry }) {
-  checkEqual("the ID of proposal", computeProposalId(proposal), entry.proposal_id);
-  const setRoot = computeRoot(
-    "proposal.set_path",
-    entry.proposal_id,
-    proposal.set_index,
-    proposal.set_size,
-    proposal.set_path,
-  );
-  const message = encodeTag("proposal_set") + genesis.ledgerId + I32.encode(proposal.set_size) + setRoot;
-  const isValid = verifyEd25519(fromHex(proposal.member_key), fromHex(message), fromHex(proposal.signature));
-  checkProof(isValid, "proposal.signature is not a signature of proposal.member_key");
 }
 
 /**

@@ -290,7 +290,7 @@ final class AnswerVerifier {
     if (!list.entries().isEmpty()) {
       HeadProof proof = requireNonNull(list.proof(), "proof is missing");
       verifier.verifyHead(proof.head(), proof.transitions());
-      list.checkEntries(proof.head().header());
+      list.checkEntries(SCHEME, verifier.genesis().ledgerId(), proof.head().header());
       context.recordVerifiedHead(proof.head());
     }
     return list;

@@ -65,14 +65,17 @@ public final class VerifyCommand implements Callable<Integer> {
    */
   private static final ImmutableList<String> PROOF_POINTERS =
       ImmutableList.of(
-          "/transitions",
-          "/proof/transitions",
+          "/transitions/0/closing_head",
+          "/entries/0/entry/previous_hash",
           "/body_hash",
           "/boundary_hash",
           "/head/body_hash",
+          "/head/boundary_hash",
+          "/old_head/body_hash",
           "/new_head/body_hash",
           "/proof/head/body_hash",
           "/opening_header",
+          "/evidence/epoch",
           "/evidence/first");
 
   @Parameters(paramLabel = "FILE", description = "The JSON file to verify.")
@@ -246,7 +249,7 @@ public final class VerifyCommand implements Callable<Integer> {
       }
       ReceiptVerifier verifier =
           verifyChain(genesis, new EpochChain(proof.head(), proof.transitions()), result);
-      list.checkEntries(proof.head().header());
+      list.checkEntries(NativeSignatureScheme.INSTANCE, genesis.ledgerId(), proof.head().header());
       result.put("entry_count", list.entries().size());
       addOffenses(result, list);
       return verifier;

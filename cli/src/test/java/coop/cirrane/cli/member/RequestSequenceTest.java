@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coop.cirrane.cli.CommandResult;
-import coop.cirrane.core.json.Json;
 import coop.cirrane.node.api.ApiCluster;
 import java.io.IOException;
 import java.net.URI;
@@ -16,7 +15,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,15 +98,21 @@ class RequestSequenceTest {
   }
 
   @Test
-  @Tag("known-issue")
-  void knownIssueAPageVerifiesWithAFalseMemberSignature(@TempDir Path directory)
-      throws IOException {
+  void historyRefusesAPageWithAFalseMemberSignature() throws IOException {
     proposeValue(" --type=dispatch_rule --key=signed");
-    JsonNode page = Json.MAPPER.readTree(cluster.get(0, "/v1/entries?limit=1").body());
-    page.withObject("/entries/0/proposal").put("signature", "00".repeat(64));
-    Path file = Files.writeString(directory.resolve("page.json"), page.toString());
-    CommandResult.runCommand("verify", file, "--genesis=" + cluster.getGenesisFile())
-        .assertExitCode(0);
+    try (FaultyNode proxy = new FaultyNode(cluster)) {
+      AtomicInteger requestCount = new AtomicInteger();
+      proxy.editAnswers(
+          "/v1/entries",
+          page -> {
+            if (requestCount.incrementAndGet() == 1) {
+              page.withObject("/entries/0/proposal").put("signature", "00".repeat(64));
+            }
+          });
+      String query = "history --type=dispatch_rule --key=signed";
+      assertEquals(runCommand(cluster.getUrl(0), query), runCommand(proxy.getUrl(), query));
+      assertEquals(2, requestCount.get());
+    }
   }
 
   /** The current epoch needs a quorum, which a submission does not. */

@@ -6,6 +6,8 @@ import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.merkle.MerkleProofs;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.crypto.SignatureScheme;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +22,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record EntryList(
     List<ProvenEntry> entries, @Nullable Long nextIndex, @Nullable HeadProof proof) {
-  /** Checks that the ledger of a verified head holds each entry, with its proposal or evidence. */
-  public void checkEntries(BlockHeader header) {
+  /**
+   * Checks that the ledger of a verified head holds each entry, with its signed proposal or
+   * evidence.
+   */
+  public void checkEntries(SignatureScheme scheme, Digest ledgerId, BlockHeader header) {
     Entry next = null;
     for (ProvenEntry item : entries.reversed()) {
       checkDetails(item);
@@ -39,6 +44,10 @@ public record EntryList(
           entry.index());
       next = entry;
     }
+    // A proposal's ID covers member_key, and not the signature.
+    List<SignedProposal> proposals =
+        entries.stream().map(ProvenEntry::proposal).filter(Objects::nonNull).toList();
+    check(SignedProposal.verifyAll(scheme, ledgerId, proposals), "a member signature is invalid");
   }
 
   private static void checkDetails(ProvenEntry item) {
