@@ -17,4 +17,3 @@ Model-run tests and reviews of the fixes for 0.3.0 named these. A row that names
 | Manual votes | A request on 1,000 large proposals took 5.5 s in one run, so one that is sent 5 s before their deadline can miss it. |
 | Blocks | A faulty or delayed ballot set can make one block expire 16 MiB of proposals, or 32 MiB with several signers. |
 | Limits | The reserve of file descriptors omits retired keys, guest keys, and nodes that are added after the start. |
-| Clients | The explorer's key page joins answers of different times, as [`history` did](history-mixes-two-states.md). |

@@ -37,13 +37,16 @@ export function createKeyPage(query, signal) {
   const pager = createPager("key", query);
 
   async function render() {
-    const [{ keys }, { versions, next_index }, openList] = await Promise.all([
-      fetchKeys({ type, prefix: key, limit: 1 }),
+    const [{ versions, next_index }, openList] = await Promise.all([
       fetchHistory({ type, key, before: pager.cursor, limit: PAGE_SIZE }),
       fetchOpenProposals({ type, key, limit: PAGE_SIZE }),
     ]);
-    const keyItem = keys.find((item) => item.key === key);
-    const shown = keyItem && getShownVersion(keyItem);
+    const { shown, schedule } =
+      (pager.cursor === undefined && deriveKeyState(versions, next_index === null, isGovernance)) ||
+      (await fetchKeyState(type, key, versions));
+    const openProposals = openList.proposals.filter(
+      (open) => !versions.some(({ proposal_id }) => proposal_id === open.proposal_id),
+    );
     const table = createTable(
       versions,
       [
@@ -60,7 +63,7 @@ export function createKeyPage(query, signal) {
       Type: type,
       [isGovernance ? "Last decided" : "Value in force"]: shown ? createValueBlock(shown.value) : "None",
       Version: shown?.version,
-      Scheduled: createScheduleList(keyItem?.schedule),
+      Scheduled: createScheduleList(schedule),
     };
     // A line would claim that a governance value held until the next one.
     const charts = isGovernance ? [] : createCharts(versions);
@@ -71,10 +74,10 @@ export function createKeyPage(query, signal) {
         createFields(fields),
         isGovernance && createGovernanceNote({ type, key }, await fetchEpoch("current")),
       ),
-      openList.proposals.length > 0 &&
+      openProposals.length > 0 &&
         createSection(
           "Open proposals",
-          createOpenProposalTable(openList.proposals),
+          createOpenProposalTable(openProposals),
           openList.next_cursor !== null &&
             createControls(createLink("open", { type, key_contains: key }, "Further open proposals")),
         ),
@@ -92,6 +95,42 @@ export function createKeyPage(query, signal) {
   }
 
   return [createHeading(key), createLiveRegion(signal, render).element];
+}
+
+/**
+ * Returns the value and the schedule at the time of `versions`, or undefined if they need a further page.
+ *
+ * @param {HistoryVersion[]} versions the first page of the history
+ * @param {boolean} isLastPage
+ * @param {boolean} isGovernance
+ */
+function deriveKeyState(versions, isLastPage, isGovernance) {
+  const shown = versions.find(({ status }) => isGovernance || status === "in_force");
+  if (!shown && !isLastPage) return undefined;
+  const scheduledVersions = versions
+    .filter(({ status }) => status === "scheduled")
+    .map((version) => ({ ...version, effective_ms: version.start_ms }));
+  return { shown, schedule: { versions: scheduledVersions.reverse(), is_complete: true } };
+}
+
+/**
+ * Reads the value and the schedule. Fails if they outdate a status in `versions`; the next update reads both again.
+ *
+ * @param {string} type
+ * @param {string} key
+ * @param {HistoryVersion[]} versions a page of the history that was read earlier
+ */
+async function fetchKeyState(type, key, versions) {
+  const item = (await fetchKeys({ type, prefix: key, limit: 1 })).keys.find((each) => each.key === key);
+  const inForceVersion = item?.in_force?.version ?? 0;
+  /** @param {HistoryVersion} row */
+  const isOutdated = ({ status, version, start_ms }) =>
+    status === "scheduled"
+      ? version <= inForceVersion ||
+        item?.schedule?.versions.some((later) => later.version > version && later.effective_ms <= start_ms)
+      : status === "in_force" && version < inForceVersion;
+  if (versions.some(isOutdated)) throw new Error("The key changed between two requests.");
+  return { shown: item && getShownVersion(item), schedule: item?.schedule };
 }
 
 /** @param {HistoryVersion} version */

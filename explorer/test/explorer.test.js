@@ -473,6 +473,35 @@ test("reads no history for a corrected schedule", async (context) => {
   assert.equal(historyRequestCount, 0);
 });
 
+test("shows a key's value and history of one time", async (context) => {
+  await devnet.submitProposal("tariff_parameter", "racing", "1");
+  const earlierKeys = await (await fetch(`${devnet.url}/v1/keys?prefix=racing`)).json();
+  await devnet.submitProposal("tariff_parameter", "racing", "2");
+  await devnet.submitProposal("tariff_parameter", "racing", "3", "--effective=2130-04-01");
+  context.after(() => page.unroute("**/v1/keys*"));
+  await page.route("**/v1/keys*", (route) => route.fulfill({ json: earlierKeys }));
+  await loadPage("key?type=tariff_parameter&key=racing");
+  await waitForText("History, newest first");
+  assert.deepEqual(await page.locator("tbody .badge").allTextContents(), ["scheduled", "in force", "replaced"]);
+  assert.match(await page.locator(".fields").innerText(), /Value in force\s+2\s+Version\s+2\s+Scheduled\s+3 from 2130/);
+});
+
+test("reads a later page of a history again if the key changes between its requests", async (context) => {
+  await page.goto("about:blank");
+  const query = "type=tariff_parameter&key=racing";
+  const earlierHistory = await (await fetch(`${devnet.url}/v1/history?${query}&before=1000000`)).json();
+  await devnet.submitProposal("tariff_parameter", "racing", "4");
+  context.after(() => page.unroute("**/v1/history*"));
+  await page.route("**/v1/history*", (route) => route.fulfill({ json: earlierHistory }));
+  await openPage(`key?${query}&pages=[1000000]`);
+  await waitForText(/The key changed|History, newest first/);
+  assert.equal(await page.locator(".fields").count(), 0);
+  await page.unroute("**/v1/history*");
+  await waitForText("History, newest first");
+  assert.equal(await page.locator("tbody .badge").first().textContent(), "in force");
+  assert.match(await page.locator(".fields").innerText(), /Value in force\s+4/);
+});
+
 test("shows schedules behind a plain HTTP proxy that replaces Host", async (context) => {
   const proxy = createServer((request, response) => {
     const options = { method: request.method, headers: { ...request.headers, host: new URL(devnet.url).host } };
