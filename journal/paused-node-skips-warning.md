@@ -16,3 +16,5 @@ An earlier call of the command with its whole timeout raised that wait to its ca
 `ScheduleCommandsTest.warnsOfACancelledValueIfANodePausesAfterAnEarlierCall` failed without that.
 
 By reading, a `--timeout` below about 3 s, or 11 s after an earlier call, leaves the check too little time to wait for a paused node. It then prints its notice, as the manual says.
+`ScheduleCommandsTest.knownIssueAShortTimeoutSkipsTheCheckIfANodePauses` shows that at 10 s. A wait that follows the timeout of its own call
+[let a slow node avoid its confirmation](deadline-waives-confirmation.md).

@@ -12,3 +12,5 @@ since an honest node can lack the next block.
 **Test.** `AuditFollowTest.asksAnotherNodeAfterASegmentOfOneBlock` failed without the fix.
 
 **Limit.** `getBlocks` without a verified height cannot tell a short segment from the end of the chain, and demotes nobody.
+Demoting after every short segment was not built: a client that follows the chain would demote each honest node in turn, for its other calls too.
+`SegmentFetchTest.knownIssueAShortSegmentDemotesNoNodeWithoutAVerifiedHeight` shows it.

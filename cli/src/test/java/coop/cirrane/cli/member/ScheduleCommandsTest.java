@@ -15,12 +15,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -149,22 +152,53 @@ class ScheduleCommandsTest {
 
   @Test
   void warnsOfACancelledValueIfANodePausesAfterAnEarlierCall() throws IOException {
-    proposeRows(List.of("paused,0.24," + JULY + ",")).assertExitCode(0);
+    CommandResult result =
+        proposeWhileANodePauses(
+            "paused",
+            "90s",
+            (firstProxy, secondProxy) ->
+                firstProxy.editAnswers(
+                    "/v1/schedules", _ -> secondProxy.setFault(FaultyNode.Fault.STALL)));
+    result.assertExitCode(0);
+    assertTrue(result.stderr().contains("paused cancels the scheduled 0.24"), result.stderr());
+  }
+
+  /** The check gets under 5 s, and an answer waits 5 s for the paused node. */
+  @Test
+  @Tag("known-issue")
+  void knownIssueAShortTimeoutSkipsTheCheckIfANodePauses() throws IOException {
+    CountDownLatch resumed = new CountDownLatch(1);
+    try {
+      String stderr =
+          proposeWhileANodePauses(
+                  "skipped",
+                  "10s",
+                  (_, secondProxy) ->
+                      secondProxy.editAnswers(
+                          "/v1/schedules", _ -> Uninterruptibles.awaitUninterruptibly(resumed)))
+              .stderr();
+      assertTrue(stderr.contains("no check for cancelled values"), stderr);
+    } finally {
+      resumed.countDown();
+    }
+  }
+
+  private CommandResult proposeWhileANodePauses(
+      String key, String timeout, BiConsumer<FaultyNode, FaultyNode> injectPause)
+      throws IOException {
+    proposeRows(List.of(key + ",0.24," + JULY + ",")).assertExitCode(0);
     try (FaultyNode firstProxy = new FaultyNode(cluster);
         FaultyNode secondProxy = new FaultyNode(cluster)) {
-      firstProxy.editAnswers("/v1/schedules", _ -> secondProxy.setFault(FaultyNode.Fault.STALL));
+      injectPause.accept(firstProxy, secondProxy);
       // The capitalized type makes the command read the epoch first.
       Path file =
           Files.writeString(
-              directory.resolve("paused.csv"), "type,key,value\nTariff_parameter,paused,1\n");
-      CommandResult result =
-          CommandResult.runCommand(
-              List.of("propose", "--file=" + file, "--no-wait", "--timeout=90s"),
-              "--member-key=" + cluster.getMemberKeyFile(0),
-              "--genesis=" + cluster.getGenesisFile(),
-              "--node=" + firstProxy.getUrl() + "," + secondProxy.getUrl());
-      result.assertExitCode(0);
-      assertTrue(result.stderr().contains("paused cancels the scheduled 0.24"), result.stderr());
+              directory.resolve("paused.csv"), "type,key,value\nTariff_parameter," + key + ",1\n");
+      return CommandResult.runCommand(
+          List.of("propose", "--file=" + file, "--no-wait", "--timeout=" + timeout),
+          "--member-key=" + cluster.getMemberKeyFile(0),
+          "--genesis=" + cluster.getGenesisFile(),
+          "--node=" + firstProxy.getUrl() + "," + secondProxy.getUrl());
     }
   }
 
