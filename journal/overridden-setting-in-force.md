@@ -17,5 +17,8 @@ faulty node could still show the weight. A plain `charter_change` value of rules
 **Cost.** One read of an epoch transition per such request, and a binary search over them with `at_ms`. Not measured. No format changes.
 With two URLs, a false 404 makes such a value `unavailable`.
 
-**Not changed.** A `node_ban` or `membership_change` is an action, not a setting. The routes still give the key's last decision as `in_force`.
+**Bans and admissions.** That fix still called the ban of a readmitted node `in_force`, and the admission of a banned one. A ban is now in force only while
+the snapshot lacks its node, and an `add_node` or `update_node` only while it has it. `GovernanceCommandsTest.aBanAndAnAdmissionOverrideEachOther` shows both.
+
+**Not changed.** The rule compares states, so a value is in force again if a third decision restores its state.
 `end_ms` of an overridden version is null.

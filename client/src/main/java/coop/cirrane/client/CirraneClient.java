@@ -30,6 +30,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.Proposal;
@@ -361,7 +362,7 @@ public final class CirraneClient implements AutoCloseable {
         response -> answers.verifyValue(response, type, key, atMs),
         Confirmation.<VerifiedReceipt>selectNewest(
                 Comparator.comparingLong(receipt -> receipt.entry().index()))
-            .withRefutation(_ -> !ProposalType.isSetting(type)));
+            .withRefutation(_ -> !ProposalType.isGovernance(type, RulesVersion.LATEST)));
   }
 
   /**

@@ -10,6 +10,7 @@ import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.KeyHistory;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.json.Json;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -57,8 +58,10 @@ public final class HistoryCommand implements Callable<Integer> {
         rows -> rowsByIndex.put(rows.getFirst().get("ledger_index").longValue(), rows.getFirst()));
     try {
       List<KeyHistory.Version> versions = fetchVersions(session, rowsByIndex.navigableKeySet());
-      // Other keys can override a setting, so only the node knows its status.
-      if (hasNewestMatch && !versions.isEmpty() && !ProposalType.isSetting(keyOptions.type)) {
+      // Other keys can override a governance value, so only the node knows its status.
+      if (hasNewestMatch
+          && !versions.isEmpty()
+          && !ProposalType.isGovernance(keyOptions.type, RulesVersion.LATEST)) {
         versions = excludeLaterCommits(session, versions);
       }
       for (KeyHistory.Version version : versions) {

@@ -144,6 +144,39 @@ class GovernanceCommandsTest {
   }
 
   @Test
+  void aBanAndAnAdmissionOverrideEachOther() throws IOException {
+    propose(0, "weight_change", "node-3", "16");
+    awaitEpoch(1);
+    propose(0, "node_ban", "node-4", "\"signed twice\"");
+    awaitEpoch(2);
+    assertEquals(List.of("in_force"), listStatuses("node_ban", "node-4"));
+    try (FaultyNode faultyNode = new FaultyNode(cluster)) {
+      List<String> query =
+          List.of(
+              "value",
+              "--type=node_ban",
+              "--key=node-4",
+              "--timeout=90s",
+              "--genesis=" + cluster.getGenesisFile());
+      CommandResult.runCommand(query, "--node", faultyNode.getUrl()).assertExitCode(0);
+      NodeInfo node = cluster.getGenesis().snapshot().getNode(4);
+      propose(0, "membership_change", "node-4", TestNetwork.formatNodeAddition(node));
+      awaitEpoch(3);
+      assertEquals(List.of("replaced"), listStatuses("node_ban", "node-4"));
+      assertEquals(List.of("in_force"), listStatuses("membership_change", "node-4"));
+      assertEquals(
+          List.of("null"), listColumn(run(0, "keys", "--type=node_ban").get("keys"), "value"));
+      faultyNode.setFault(FaultyNode.Fault.REPLAY);
+      String urls = faultyNode.getUrl() + "," + cluster.getUrl(1) + "," + cluster.getUrl(2);
+      CommandResult.runCommand(query, "--node", urls).assertExitCode(1);
+    }
+    propose(0, "node_ban", "node-4", "\"signed twice again\"");
+    awaitEpoch(4);
+    assertEquals(List.of("replaced", "in_force"), listStatuses("node_ban", "node-4"));
+    assertEquals(List.of("replaced"), listStatuses("membership_change", "node-4"));
+  }
+
+  @Test
   void oneNodeCannotPresentABannedWeightAsInForce() throws IOException {
     propose(0, "weight_change", "node-3", "16");
     awaitEpoch(1);

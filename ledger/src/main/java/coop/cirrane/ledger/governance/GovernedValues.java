@@ -61,11 +61,18 @@ public final class GovernedValues {
     } catch (IllegalArgumentException e) {
       return true; // It passed under rules version 1, as a plain value that gave no setting.
     }
+    JsonNode decided = ValueFields.parseJson(value);
+    if (type.equals(ProposalType.NODE_BAN)) {
+      return snapshot.indexOf(key) < 0;
+    }
+    if (type.equals(ProposalType.MEMBERSHIP_CHANGE)) {
+      // Under another key, only a ban undoes one. Only add_node and update_node have this field.
+      return !decided.has("node") || snapshot.indexOf(key) >= 0;
+    }
     KeyValue row = new KeyValue(value, 1, 0);
     JsonNode current =
         ValueFields.parseJson(
             findCurrent(snapshot, type, key, Optional.of(row)).orElseThrow().value());
-    JsonNode decided = ValueFields.parseJson(value);
     // A change of the charter can name only some of the fields.
     return decided.isObject()
         ? decided

@@ -2,14 +2,16 @@ package coop.cirrane.node.api;
 
 import com.google.common.base.Suppliers;
 import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.governance.GovernedValues;
 import java.util.function.Supplier;
 
 /**
- * The weights and the charter at one time. A ban, a removal or another type's threshold changes
- * them without a new version of the key that last set them.
+ * The nodes, the weights and the charter at one time. A ban, an admission, a removal or another
+ * type's threshold changes them without a new version of the key that last set them.
  */
 final class GovernedSettings {
   /** {@code snapshot} includes the effects of the first {@code ledgerSize} entries. */
@@ -26,7 +28,7 @@ final class GovernedSettings {
 
   /** Returns whether the snapshot no longer has the {@code value} that an entry gave a key. */
   boolean isOverridden(String type, String key, String value, long ledgerIndex) {
-    return GovernedValues.isGoverned(type)
+    return ProposalType.isGovernance(type, RulesVersion.LATEST)
         && ledgerIndex < epochStart.get().ledgerSize
         && !GovernedValues.hasSetting(epochStart.get().snapshot, type, key, value);
   }
