@@ -7,10 +7,10 @@ and no offense entry followed. The pause and the partition were a known issue.
 older than 30 s. A second start within 30 s got none, and neither did a peer that came back without a start.
 
 **Fix.** `VoteResends` sends every forwarded vote to a peer that has started or lost its connection, once it is connected. A rate limit postpones a resend and drops none.
-A connection that survives a pause or a partition delivers what was written to it, and the transport closes any other.
+A connection that survives a pause or a partition delivers what was written to it, and the transport closes or [replaces](replaced-connection-loses-vote.md) any other.
 
 **Tests.** Seen failing without the fix, in `DurableClaimTest`: `aVoteReachesTheRestartedHolderOfARivalThatAgreesWithTheChain` with 23 s, and both cases of
 `aVoteReachesThePartitionedHolderOfARivalThatAgreesWithTheChain`. The latter replaces a `knownIssue` test whose partition of 90 s closed no connection.
 
 **Cost.** Up to about 4,096 votes in 500 ms, over all peers. A receiver verifies only those that prove an offense, unless it is an aggregator or the sender signed them. Not measured.
-Nothing acknowledges a vote, so one is still missed if a full queue drops every copy on connections that stay open. That was not reproduced.
+Nothing acknowledges a vote, so one is still missed if a full queue drops every copy on connections that stay open. Only the simulator has shown that (`knownIssueAVoteMissesItsRivalIfOpenConnectionsLoseEveryCopy`). No fix was tried: an acknowledgment changes the protocol, and a resend after each drop adds to the overload.

@@ -21,3 +21,7 @@ The simulator's estimate omitted byte buffers, and so all late records; it now c
 
 **Cost.** One pass over the held claims per 4 MiB of arrivals, not measured. While a total is reached, an offender needs less padding to push out its own signature.
 A share counts every valid signature of its node, also an old one that another node sends again. The totals do not limit the files, which grow at the rate of accepted claims for two retention periods.
+
+**Still open.** A later model-run review named both as bugs. `DurableClaimTest.knownIssueSetsThatAnotherNodeReplaysDisplaceABallotOfTheirSigner` shows the first for a signer's budget, and
+`ManyFaultySignersTest.knownIssueTheLogGrowsBeyondTheBudgetOfASigner` the second. Two fixes were rejected on paper: charging the sender would let an offender fill the share of an honest relay,
+and a limit on the files would let a flood and a restart erase a signature.

@@ -7,6 +7,6 @@
 **Fix.** Such claims wait, in the stored queue and the quota per sender of the claims of later epochs. At the next maintenance run they replace each exchange without recent ballots.
 Replacing one on arrival was rejected on paper, since each small message would then rebuild a snapshot and a schedule.
 
-**Test.** Both cases of `DurableClaimTest.claimsOfOtherOldEpochsDoNotHideABallot` failed before the fix.
+**Test.** In `DurableClaimTest`, `claimsOfOtherOldEpochsDoNotHideABallot` and `knownIssueBallotsOfOtherOldEpochsDelayAnOffenseEntry` got no proof before the fix. The latter shows the delay that remains.
 
 **Cost.** A faulty node can make a node reopen 4 epochs in 500 ms, not in 30 s. With signed ballots it still delays such a proof, by about 30 s for every four epochs that it has queued before.

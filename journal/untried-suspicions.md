@@ -5,12 +5,6 @@ Model-run tests and reviews of the fixes for 0.3.0 named these. A row that names
 | Area | Suspicion |
 | --- | --- |
 | Storage | `LastPage.restorePage` leaves its temporary file if a write fails. |
-| Claims | A pruned or backfilling node marks a held ballot as compared when it lacks the opening block, and does not search again. |
-| Claims | An idle cluster forwards a dissenting vote of its last two windows without end. |
-| Claims | A node's old signatures count against its share even if another node replays them. The totals do not limit the files on disk. |
-| Claims | After 60 to 90 quick epochs with pauses and kills, honest idle nodes still exchanged claims after 140 s. No control was run. |
-| Claims | Late records on pruned or unknown proposals are searched again after every block. |
-| Claims | A silent partition of 20 to 30 s, after a vote's last broadcast and before the connection's timeout, hides its rival. |
 | Deadlines | With signers that take 250 ms, an atomic proposal [expired behind a plain backlog](staggered-backlog-starves-atomic.md) in the simulator. |
 | Withdrawals | Members share a node's 4,096 held withdrawals and its space at the leader, so one can make another get `overloaded`, or wait. |
 | Late votes | A restart can lose a late yes if an epoch ends between the outcome and the batch's close. One of four runs lost five, and the cause was not traced. |

@@ -175,6 +175,11 @@ public final class Replica {
     getLoop().onPeerDisconnected(peerId);
   }
 
+  /** Reports that a new connection has replaced an open one, which may have lost messages. */
+  public void onConnectionReplaced(String peerId) {
+    getLoop().onPeerDisconnected(peerId);
+  }
+
   /** Reports that a peer's address shows another key, so that the peer may be in a later epoch. */
   public void onPeerKeyChanged(String peerId) {
     getLoop().getShared().chainSync.onLaterEpochClaimed(peerId);

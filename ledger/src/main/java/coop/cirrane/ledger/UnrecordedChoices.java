@@ -25,7 +25,9 @@ public sealed interface UnrecordedChoices {
     /** Only the signer's late records, and for ballots also those of another epoch. */
     COMPARED,
     /** Anything: the comparison awaits an outcome, a head or the end of a batch. */
-    INCOMPLETE
+    INCOMPLETE,
+    /** Anything, and so can the earlier blocks that a backfill has yet to store. */
+    AWAITS_BACKFILL
   }
 
   record Comparison(List<Evidence> evidence, Status status) {}

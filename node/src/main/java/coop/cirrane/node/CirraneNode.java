@@ -190,6 +190,7 @@ public final class CirraneNode implements AutoCloseable {
     listeners.add(peerHealth);
     transport.registerChannel(PeerHealth.CHANNEL, peerHealth::onFrame);
     transport.setDisconnectListener(this::onPeerDisconnected);
+    transport.setReplacementListener(this::onConnectionReplaced);
     transport.registerResponseChannel(
         NodeHost.CONSENSUS_CHANNEL,
         new PeerTransport.DecodingHandler<>(Message::read, this::onUnverifiedFrame));
@@ -338,6 +339,12 @@ public final class CirraneNode implements AutoCloseable {
     peerHealth.onPeerDisconnected(peerId);
     if (isReplicaStarted) {
       replica.onPeerDisconnected(peerId);
+    }
+  }
+
+  private void onConnectionReplaced(String peerId) {
+    if (isReplicaStarted) {
+      replica.onConnectionReplaced(peerId);
     }
   }
 

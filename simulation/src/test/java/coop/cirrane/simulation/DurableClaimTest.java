@@ -32,6 +32,7 @@ import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
+import coop.cirrane.simulation.cluster.SimulatedDisk.History;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import coop.cirrane.simulation.invariant.MemoryInvariant;
 import java.time.Duration;
@@ -366,9 +367,23 @@ class DurableClaimTest extends ClusterTest {
     assertProved(OffenseKind.DOUBLE_PROPOSE);
   }
 
-  @ParameterizedTest(name = "isPaddingSigned={0}")
-  @ValueSource(booleans = {false, true})
-  void claimsOfOtherOldEpochsDoNotHideABallot(boolean isPaddingSigned) {
+  @Test
+  void claimsOfOtherOldEpochsDoNotHideABallot() {
+    sendConflictAfterFourOldEpochs(false);
+    assertProved(OffenseKind.CONFLICTING_BALLOTS);
+  }
+
+  /** An exchange with a ballot stays for the retention period. */
+  @Test
+  void knownIssueBallotsOfOtherOldEpochsDelayAnOffenseEntry() {
+    sendConflictAfterFourOldEpochs(true);
+    advanceSeconds(10);
+    assertEquals(List.of(), listOffenseKinds(), "once this bug is fixed, expect the offense");
+    advanceSeconds(20);
+    assertProved(OffenseKind.CONFLICTING_BALLOTS);
+  }
+
+  private void sendConflictAfterFourOldEpochs(boolean isPaddingSigned) {
     Message conflicting = signConflictWithChain();
     List<Message> padding = new ArrayList<>();
     for (int count = 0; count < 4; count++) {
@@ -383,9 +398,6 @@ class DurableClaimTest extends ClusterTest {
     SimulatedNode holder = getFollowers().getFirst();
     padding.forEach(message -> send(holder, message));
     send(holder, conflicting);
-    // An exchange with a ballot stays for the retention period.
-    advanceSeconds(isPaddingSigned ? 30 : 0);
-    assertProved(OffenseKind.CONFLICTING_BALLOTS);
   }
 
   @Test
@@ -433,6 +445,37 @@ class DurableClaimTest extends ClusterTest {
     adversary.process().transmit(List.of(holder.getId()), conflicting);
     sendPadding(holder, 400);
     assertStillUnproved();
+  }
+
+  @Test
+  void knownIssueSetsThatAnotherNodeReplaysDisplaceABallotOfTheirSigner() {
+    SimulatedNode holder = getFollowers().getFirst();
+    SimulatedNode relay = getFollowers().getLast();
+    Digest openingHash = adversary.drawDigest();
+    for (Choice choice : List.of(Choice.YES, Choice.NO)) {
+      for (int count = 0; count < 400; count++) {
+        relay
+            .getProcess()
+            .transmit(
+                List.of(holder.getId()),
+                signBallot(getEpoch().id(), adversary.drawDigest(), Choice.YES));
+      }
+      cluster.advanceTime(Duration.ofMillis(100));
+      send(holder, signBallot(getEpoch().id(), openingHash, choice));
+    }
+    assertStillUnproved();
+  }
+
+  @ParameterizedTest(name = "closedEpochCount={0}")
+  @ValueSource(ints = {0, 10})
+  void otherNodesCompareABallotWhoseHolderHasPrunedItsBatch(int closedEpochCount) {
+    Message conflicting = signConflictWithChain();
+    closeBatches();
+    closeEpochs(closedEpochCount);
+    advanceSeconds(90);
+    getFollowers().getFirst().getDisk().setHistory(History.PRUNED);
+    send(getFollowers().getFirst(), conflicting);
+    assertProved(OffenseKind.CONFLICTING_BALLOTS);
   }
 
   @Test
@@ -493,8 +536,8 @@ class DurableClaimTest extends ClusterTest {
     cluster
         .getNetwork()
         .setFilter(
-            (_, _, message) -> {
-              assertFalse(message instanceof Message.Claims);
+            (sender, _, message) -> {
+              assertFalse(message instanceof Message.Claims, () -> sender + " sends " + message);
               return true;
             });
     advanceSeconds(40);
@@ -628,15 +671,7 @@ class DurableClaimTest extends ClusterTest {
   void theVotesOfManyOldEpochsAreNotForwardedForever() {
     List<Message> messages = new ArrayList<>();
     for (int count = 0; count < 20; count++) {
-      Epoch epoch = getEpoch();
-      Statement statement = new Statement(VoteKind.PROPOSE, 1, adversary.drawDigest());
-      Attestation attestation =
-          new Attestation.Single(
-              adversary.getIndex(),
-              adversary.process().getKeys().ed25519().sign(statement.toSignedBytes(epoch.id())));
-      messages.add(
-          new Message.Claims(
-              epoch.number(), List.of(new SignedClaim.OfVote(statement, attestation))));
+      messages.add(signPropose(getEpoch(), 1));
       closeEpochs(1);
     }
     closeEpochs(9);
@@ -648,6 +683,187 @@ class DurableClaimTest extends ClusterTest {
     }
     advanceSeconds(120);
     assertNoForwarding();
+  }
+
+  /** The pause makes the nodes drop the reopened exchange at different times. */
+  @ParameterizedTest(name = "pauseSeconds={0}")
+  @ValueSource(ints = {0, 15})
+  void nodesDoNotReopenAnOldEpochForEachOtherForever(int pauseSeconds) {
+    Message claim = signPropose(getEpoch(), 1);
+    closeEpochs(10);
+    advanceSeconds(90);
+    List<SimulatedNode> holders = listNonAggregators();
+    holders.getFirst().pause();
+    cluster.getHonestNodes().forEach(node -> send(node, claim));
+    advanceSeconds(pauseSeconds);
+    holders.getFirst().start();
+    advanceSeconds(120);
+    assertNoForwarding();
+  }
+
+  /** The restart makes the holders keep the exchange longer than the aggregators. */
+  @Test
+  void votesMeetAtAggregatorsThatHaveDroppedTheirEpoch() {
+    long view = endWindow();
+    List<Message> votes =
+        List.of(
+            signNotarize(view, adversary.drawDigest()), signNotarize(view, adversary.drawDigest()));
+    closeEpochs(10);
+    List<SimulatedNode> holders = listNonAggregators().subList(0, 2);
+    cluster.getNetwork().setFilter((_, _, message) -> !(message instanceof Message.Claims));
+    send(holders.getFirst(), votes.getFirst());
+    send(holders.getLast(), votes.getLast());
+    advanceSeconds(15);
+    holders.forEach(SimulatedNode::crash);
+    holders.forEach(SimulatedNode::start);
+    advanceSeconds(18);
+    assertEquals(List.of(), listOffenseKinds());
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, receiver, message) ->
+                !(message instanceof Message.Claims
+                    && holders.contains(sender)
+                    && holders.contains(receiver)));
+    assertProved(OffenseKind.DOUBLE_NOTARIZE);
+  }
+
+  @ParameterizedTest(name = "isViewSkipped={0}")
+  @ValueSource(booleans = {false, true})
+  void anIdleClusterStopsForwardingAVoteAndStillFindsItsRival(boolean isViewSkipped) {
+    Block block = isViewSkipped ? proposeSkippedBlock() : commitWithoutOffender();
+    if (!isViewSkipped) {
+      // The offender has timed out alone, which stops its retention clock until the window ends.
+      cluster.getLeader().execute(Replica::yieldLeadership);
+      advanceSeconds(1);
+    }
+    assertEquals(
+        Views.getWindow(block.view()) + 1, Views.getWindow(cluster.getLeader().getStatus().view()));
+    List<SimulatedNode> holders = listNonAggregators();
+    send(holders.getFirst(), signNotarize(block.view(), adversary.drawDigest()));
+    advanceSeconds(70);
+    assertEquals(List.of(), listOffenseKinds());
+    assertNoForwarding();
+    cluster.getNetwork().heal();
+    send(holders.getLast(), signNotarize(block.view(), block.hash()));
+    assertProved(OffenseKind.DOUBLE_NOTARIZE);
+  }
+
+  /** Once this bug is fixed, expect no forwarding before the window ends. */
+  @Test
+  void knownIssueANodeThatTimedOutAloneForwardsItsVoteUntilTheWindowEnds() {
+    var _ = commitWithoutOffender();
+    advanceSeconds(120);
+    List<SimulatedNode> senders = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, _, message) -> !(message instanceof Message.Claims) || senders.add(sender));
+    advanceSeconds(20);
+    assertEquals(List.of(cluster.getNode(0)), senders.stream().distinct().toList());
+
+    endWindow();
+    advanceSeconds(70);
+    assertNoForwarding();
+  }
+
+  /** Returns a block that all honest nodes have received, and whose view they have skipped. */
+  private Block proposeSkippedBlock() {
+    long window = Views.getWindow(cluster.getLeader().getStatus().view());
+    List<Block> blocks = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, receiver, message) -> {
+              if (message instanceof Message.BlockProposal proposal) {
+                blocks.add(proposal.block().block());
+              }
+              return receiver.isHonest()
+                  && !(message instanceof Message.Vote vote
+                      && vote.statement().kind() == VoteKind.NOTARIZE
+                      && vote.statement().window() == window);
+            });
+    assertProposalPasses();
+    advanceSeconds(1);
+    cluster.getNetwork().heal();
+    assertFalse(cluster.getInvariants().getBlocks().contains(blocks.getFirst()));
+    return blocks.getFirst();
+  }
+
+  @ParameterizedTest(name = "laterWindowCount={0}")
+  @ValueSource(ints = {0, 2})
+  void proposalsForASkippedViewMeetAfterAPartitionOfTheirHolders(int laterWindowCount) {
+    long view = endWindow();
+    for (int count = 0; count < laterWindowCount; count++) {
+      endWindow();
+    }
+    List<SimulatedNode> holders = listNonAggregators().subList(0, 2);
+    cluster.getNetwork().setFilter((sender, _, _) -> !holders.contains(sender));
+    holders.forEach(holder -> send(holder, signPropose(getEpoch(), view)));
+    advanceSeconds(45);
+    assertEquals(List.of(), listOffenseKinds());
+    cluster.getNetwork().heal();
+    holders.forEach(this::replaceConnections);
+    assertProved(OffenseKind.DOUBLE_PROPOSE);
+  }
+
+  /**
+   * The last broadcast comes after 20 s, and no connection times out before 30 s. A connection
+   * either survives and delivers its bytes, or is replaced without a report of its loss.
+   */
+  @ParameterizedTest(name = "areConnectionsReplaced={0}")
+  @ValueSource(booleans = {false, true})
+  void aVoteReachesTheHolderOfItsRivalAfterASilentPartition(boolean areConnectionsReplaced) {
+    SimulatedNode holder = getFollowers().getFirst();
+    Message rival = sendAgreeingVote(holder);
+    if (areConnectionsReplaced) {
+      cluster.getNetwork().partition(List.of(holder));
+    } else {
+      cluster.getNetwork().setReceiveDelayMs(holder, 25_000);
+    }
+    send(cluster.getHonestNodes().getLast(), rival);
+    advanceSeconds(25);
+    assertEquals(List.of(), listOffenseKinds());
+    cluster.getNetwork().heal();
+    cluster.getNetwork().setReceiveDelayMs(holder, 0);
+    if (areConnectionsReplaced) {
+      replaceConnections(holder);
+    }
+    assertProved(OffenseKind.DOUBLE_NOTARIZE);
+  }
+
+  /** A full outbound queue drops frames and leaves its connection open. */
+  @Test
+  void knownIssueAVoteMissesItsRivalIfOpenConnectionsLoseEveryCopy() {
+    SimulatedNode holder = getFollowers().getFirst();
+    Message rival = sendAgreeingVote(holder);
+    cluster.getNetwork().partition(List.of(holder));
+    send(cluster.getHonestNodes().getLast(), rival);
+    advanceSeconds(90);
+    cluster.getNetwork().heal();
+    assertStillUnproved();
+
+    replaceConnections(holder);
+    assertProved(OffenseKind.DOUBLE_NOTARIZE);
+  }
+
+  private void replaceConnections(SimulatedNode node) {
+    for (SimulatedNode peer : cluster.getHonestNodes()) {
+      if (!peer.equals(node)) {
+        peer.execute(replica -> replica.onConnectionReplaced(node.getId()));
+        node.execute(replica -> replica.onConnectionReplaced(peer.getId()));
+      }
+    }
+  }
+
+  private Message signPropose(Epoch epoch, long view) {
+    Statement statement = new Statement(VoteKind.PROPOSE, view, adversary.drawDigest());
+    Attestation attestation =
+        new Attestation.Single(
+            adversary.getIndex(),
+            adversary.process().getKeys().ed25519().sign(statement.toSignedBytes(epoch.id())));
+    return new Message.Claims(
+        epoch.number(), List.of(new SignedClaim.OfVote(statement, attestation)));
   }
 
   /** Returns the window's last view, which is skipped. */

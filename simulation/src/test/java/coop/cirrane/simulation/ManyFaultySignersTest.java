@@ -9,6 +9,7 @@ import coop.cirrane.consensus.evidence.ClaimLimits;
 import coop.cirrane.consensus.evidence.ClaimLog;
 import coop.cirrane.consensus.evidence.LateRecordClaims;
 import coop.cirrane.consensus.evidence.RetentionClock;
+import coop.cirrane.consensus.host.ClaimChunk;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.Host;
 import coop.cirrane.consensus.host.NodeIdentity;
@@ -59,6 +60,7 @@ class ManyFaultySignersTest {
   private final TestChain chain = new TestChain(network);
   private final List<ClaimExchange> exchanges = new ArrayList<>();
   private long hashCount;
+  private long loggedByteCount;
   private ClaimLog log;
 
   private void createExchanges(int closedEpochCount) {
@@ -72,7 +74,14 @@ class ManyFaultySignersTest {
             (_, choices, _) -> choices,
             Reflection.newProxy(
                 Host.class,
-                (_, method, _) -> method.getName().equals("takeStoredClaims") ? List.of() : 0L),
+                (_, method, arguments) -> {
+                  if (method.getName().equals("appendClaims")
+                      && arguments[0] instanceof ClaimChunk(ClaimChunk.Target target, byte[] bytes)
+                      && target != ClaimChunk.Target.PENDING) {
+                    loggedByteCount += bytes.length;
+                  }
+                  return method.getName().equals("takeStoredClaims") ? List.of() : 0L;
+                }),
             new SilentListener());
     RetentionClock clock = new RetentionClock();
     log = new ClaimLog(replica, clock, Stream::empty);
@@ -205,6 +214,21 @@ class ManyFaultySignersTest {
 
     assertHeldAtMost(80);
     exchanges.forEach(exchange -> assertEquals(1, exchange.findVotes(VICTIM_INDEX).size()));
+  }
+
+  /** Each run logs the set that has displaced that of the last run. The budget is 48 KiB. */
+  @Test
+  void knownIssueTheLogGrowsBeyondTheBudgetOfASigner() {
+    createExchanges(0);
+    ClaimExchange exchange = exchanges.getFirst();
+    for (int runIndex = 0; runIndex < 60; runIndex++) {
+      sendSet(exchange, HEAVY_NODE_COUNT, BallotSet.MAX_LEAF_COUNT);
+      exchange.runMaintenance(false);
+      log.flush();
+    }
+    assertTrue(
+        loggedByteCount > 8 * (48 << 10),
+        "once this bug is fixed, expect a limit; loggedByteCount=" + loggedByteCount);
   }
 
   @Test

@@ -16,6 +16,7 @@ import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.simulation.byzantine.Adversary;
+import coop.cirrane.simulation.cluster.SimulatedDisk.History;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -99,6 +100,71 @@ class UnrecordedChoiceTest extends ClusterTest {
     advanceSeconds(4);
     recordYes(recorded);
     assertProved();
+  }
+
+  @ParameterizedTest(name = "{0}, recorded={1}")
+  @CsvSource({"PRUNED, BALLOT", "PRUNED, LATE_RECORD", "BACKFILLING, BALLOT"})
+  void otherNodesCompareTheBallotOfAHolderWithoutHistory(History history, Form recorded) {
+    Message no = signChoice(Form.BALLOT, Choice.NO, SKIPPED_SEQUENCE);
+    endEpoch();
+    recordYes(recorded);
+    getFollowers().getFirst().getDisk().setHistory(history);
+    send(no);
+    assertProved();
+  }
+
+  @Test
+  void aLateRecordIsComparedAfterTheBackfillOfAnIdleNode() {
+    SimulatedNode holder = sendLateNoToHolder(History.BACKFILLING);
+    assertNoEvidence();
+    holder.getDisk().setHistory(History.COMPLETE);
+    assertProved();
+  }
+
+  /** Once this bug is fixed, use {@link #assertProved} after the first message. */
+  @Test
+  @Tag("known-issue")
+  void knownIssueALateRecordMissesABallotThatItsHolderHasPruned() {
+    SimulatedNode holder = sendLateNoToHolder(History.PRUNED);
+    assertNoEvidence();
+
+    holder.getDisk().setHistory(History.COMPLETE);
+    passProposal(ProposalType.DISPATCH_RULE, "other", "1");
+    assertProved();
+  }
+
+  private SimulatedNode sendLateNoToHolder(History history) {
+    recordYes(Form.BALLOT);
+    advanceSeconds(20);
+    SimulatedNode holder = getFollowers().getFirst();
+    holder.getDisk().setHistory(history);
+    send(signChoice(Form.LATE_RECORD, Choice.NO, SKIPPED_SEQUENCE));
+    return holder;
+  }
+
+  /** Each block makes the searches of all these records due, which exceed one maintenance run. */
+  @Test
+  void recordsOnUnknownProposalsDelayNoOtherSearch() {
+    recordYes(Form.BALLOT);
+    Message no = signChoice(Form.LATE_RECORD, Choice.NO, SKIPPED_SEQUENCE);
+    List<String> holderIds = List.of(getFollowers().getFirst().getId());
+    for (int count = 0; count < 200; count++) {
+      proposal = client.createProposal(ProposalType.DISPATCH_RULE, "key" + count, "1", LIFETIME);
+      adversary.process().transmit(holderIds, signRecord(SKIPPED_SEQUENCE, List.of(Choice.NO)));
+      if (count % 50 == 49) {
+        endEpoch();
+      }
+    }
+    for (int count = 0; count < 75; count++) {
+      if (count == 25) {
+        adversary.process().transmit(holderIds, no);
+      }
+      SignedProposal other =
+          client.createProposal(ProposalType.DISPATCH_RULE, "other" + count, "1", LIFETIME);
+      cluster.getNode(1).execute(replica -> replica.submitProposal(other));
+      cluster.advanceTime(Duration.ofMillis(200));
+    }
+    assertEquals(1, cluster.getInvariants().getOffenses().size());
   }
 
   @Test

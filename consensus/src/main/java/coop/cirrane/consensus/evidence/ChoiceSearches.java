@@ -35,6 +35,9 @@ public final class ChoiceSearches {
     /** Whether the last search lacked the outcome that its evidence needs. */
     private boolean isIncomplete;
 
+    /** A backfill can end without a new block. */
+    private boolean awaitsBackfill;
+
     boolean isIncomplete() {
       return isIncomplete;
     }
@@ -52,7 +55,7 @@ public final class ChoiceSearches {
     }
 
     boolean isDue(long headHeight) {
-      return searchedHeight < Math.min(changedHeight, headHeight);
+      return awaitsBackfill || searchedHeight < Math.min(changedHeight, headHeight);
     }
   }
 
@@ -141,10 +144,12 @@ public final class ChoiceSearches {
     comparison.evidence().forEach(onEvidence);
     search.progress.searchedHeight = Math.max(search.progress.searchedHeight, headHeight);
     search.progress.isIncomplete = comparison.status() == UnrecordedChoices.Status.INCOMPLETE;
+    search.progress.awaitsBackfill =
+        comparison.status() == UnrecordedChoices.Status.AWAITS_BACKFILL;
     switch (comparison.status()) {
       case RECORDED -> search.onRecorded.run();
       case INCOMPLETE -> search.progress.onChanged(headHeight + 1);
-      case COMPARED -> {}
+      case COMPARED, AWAITS_BACKFILL -> {}
     }
   }
 }

@@ -113,6 +113,12 @@ public final class ClaimExchange {
   private int checkedNullifyCount;
   private long lastBroadcastMs = ReplicaContext.NEVER_MS;
 
+  /**
+   * Whether this node had dropped the epoch. It then takes any vote for new, so it must not forward
+   * those of other holders: two nodes would reopen the epoch for each other without end.
+   */
+  boolean wasDropped;
+
   /** {@code findPendingBlock} returns the uncommitted block with a hash, or null. */
   public ClaimExchange(
       EpochContext context,
@@ -470,8 +476,13 @@ public final class ClaimExchange {
     if (!vote.verify(context.replica.scheme(), context.epoch)) {
       return false;
     }
-    if (detector.addVote(getSignerIndex(vote), vote) && isBroadcast) {
-      claimsToBroadcast.add(vote);
+    if (detector.addVote(getSignerIndex(vote), vote)) {
+      if (wasDropped) {
+        detector.cancelForwarding(vote.statement());
+      }
+      if (isBroadcast) {
+        claimsToBroadcast.add(vote);
+      }
     }
     return true;
   }
@@ -496,7 +507,7 @@ public final class ClaimExchange {
     }
   }
 
-  /** Returns the number of messages. It omits proposals, whose rivals all nodes have. */
+  /** Returns the number of messages. Proposals go last, since each new one costs a check. */
   int resendVotes(String peerId) {
     int peerIndex = context.epoch.snapshot().indexOf(peerId);
     if (peerIndex < 0) {
@@ -505,7 +516,7 @@ public final class ClaimExchange {
     List<OfVote> votes =
         detector
             .streamForwardedVotes()
-            .filter(vote -> vote.statement().kind() != VoteKind.PROPOSE)
+            .sorted(Comparator.comparing(vote -> vote.statement().kind() == VoteKind.PROPOSE))
             .toList();
     List<List<OfVote>> parts = Lists.partition(votes, Message.MAX_CLAIM_COUNT);
     parts.forEach(part -> send(IntStream.of(peerIndex), part));

@@ -196,6 +196,7 @@ public final class ClaimRouter {
         .apply(epochNumber)
         .ifPresent(
             exchange -> {
+              exchange.wasDropped = isDroppedEpoch(epochNumber);
               exchange.restoreClaims();
               addClosedEpoch(exchange);
             });

@@ -73,6 +73,8 @@ public final class EquivocationDetector {
     /** The forwarding of a rival can have ended, so it is forwarded even if the chain agrees. */
     boolean isLate;
 
+    boolean isForwardable = true;
+
     HeldVote(int signerIndex, Statement statement, long retentionStartMs) {
       this.retentionStartMs = retentionStartMs;
       this.signerIndex = signerIndex;
@@ -282,10 +284,10 @@ public final class EquivocationDetector {
     return isKept;
   }
 
-  /** A dissenting vote is forwarded until its window is old, which only an ended one becomes. */
+  /** A dissenting vote is forwarded until its window has been unused for the retention period. */
   private boolean isLate(Statement statement, WindowClaims window) {
     return (!context.isOpen()
-            || statement.window() < firstActiveWindow
+            || statement.window() <= firstActiveWindow
             || statement.view() <= window.lastFinalView)
         && clock.getTimeMs() - window.lastUsedMs >= Tuning.CLAIM_FORWARD_INTERVAL_MS;
   }
@@ -473,12 +475,28 @@ public final class EquivocationDetector {
                 && held.statement.kind() != VoteKind.NULLIFY
                 && clock.getTimeMs() - held.retentionStartMs >= Tuning.CLAIM_FORWARD_DELAY_MS
                 && !clock.hasExpired(held.retentionStartMs);
-        if ((isSettled || isOverdue) && !isOld(held, window) && isDissenting(held, window)) {
+        if ((isSettled || isOverdue)
+            && needsForwarding(held, window)
+            && isDissenting(held, window)) {
           dissentingVotes.add(held);
         }
       }
     }
     return dissentingVotes;
+  }
+
+  /** The last two windows of an idle cluster never become old. */
+  private boolean needsForwarding(HeldVote held, WindowClaims window) {
+    boolean isFinished =
+        held.forwardedMs != ReplicaContext.NEVER_MS
+            && clock.hasExpired(Math.max(window.lastUsedMs, held.retentionStartMs));
+    return held.isForwardable && !isFinished && !isOld(held, window);
+  }
+
+  /** Requires that {@link #addVote} has just added a vote for {@code statement}. */
+  void cancelForwarding(Statement statement) {
+    requireNonNull(windows.get(statement.window())).unconfirmedVotes.getLast().isForwardable =
+        false;
   }
 
   private boolean isOld(HeldVote held, WindowClaims window) {

@@ -9,6 +9,7 @@ import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.UnrecordedChoices;
 import coop.cirrane.ledger.UnrecordedChoices.Comparison;
 import coop.cirrane.ledger.state.StateContext;
+import coop.cirrane.ledger.table.Namespaces;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -36,6 +37,9 @@ public final class ChoiceConflictFinder {
 
   final RecordedPositions recordedPositions;
 
+  /** Whether the store lacked the blocks before a checkpoint when the last search started. */
+  boolean isBackfilling;
+
   /**
    * {@code acceptsBallots} tells whether the finalized state holds a batch, by its opening hash.
    */
@@ -56,6 +60,7 @@ public final class ChoiceConflictFinder {
 
   private synchronized List<Evidence> runSearch(
       Function<BlockSearch, List<Evidence>> findEvidence) {
+    updateBackfillStatus();
     return context
         .store
         .openHistory()
@@ -63,8 +68,18 @@ public final class ChoiceConflictFinder {
         .orElse(List.of());
   }
 
+  /** A batch that was cached during a backfill can lack the choices of the skipped blocks. */
+  private void updateBackfillStatus() {
+    boolean wasBackfilling = isBackfilling;
+    isBackfilling = Namespaces.read(context.store).backfill() != 0;
+    if (wasBackfilling && !isBackfilling) {
+      batches.invalidateAll();
+    }
+  }
+
   public synchronized Comparison compareWithChain(
       UnrecordedChoices choices, UnrecordedChoices.Rivals rivals) {
+    updateBackfillStatus();
     return context
         .store
         .findLatestHead()

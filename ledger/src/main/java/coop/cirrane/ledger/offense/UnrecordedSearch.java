@@ -132,6 +132,10 @@ final class UnrecordedSearch {
     if (isRecorded) {
       return Status.RECORDED;
     }
+    // Unlike a ballot, a record is not forwarded to nodes that hold the missing blocks.
+    if (finder.isBackfilling) {
+      return Status.AWAITS_BACKFILL;
+    }
     return isComplete ? Status.COMPARED : Status.INCOMPLETE;
   }
 

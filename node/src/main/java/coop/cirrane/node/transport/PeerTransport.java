@@ -106,6 +106,7 @@ public final class PeerTransport implements AutoCloseable {
   private final Map<Integer, Handler> responseHandlers = new ConcurrentHashMap<>();
   private final List<Peer> unflushedPeers = new ArrayList<>();
   private volatile Consumer<String> disconnectListener = _ -> {};
+  private volatile Consumer<String> replacementListener = _ -> {};
   private volatile Consumer<String> keyChangeListener = _ -> {};
   private final RateLimiter logLimiter = RateLimiter.create(5);
 
@@ -332,13 +333,22 @@ public final class PeerTransport implements AutoCloseable {
       return;
     }
     connection.markAccepted();
-    if (peer.connection == null) {
+    boolean wasConnected = peer.connection != null;
+    if (!wasConnected) {
       peers.addConnected(peer, 1);
       LOG.debug("connected to peer {}", peer.id);
     }
     peers.removeUnverifiedSource(peer);
     peer.attach(connection);
     peer.updateReadInterest();
+    if (wasConnected && connection.equals(peer.connection)) {
+      replacementListener.accept(peer.id);
+    }
+  }
+
+  /** Like {@link #setDisconnectListener}, for an open connection that a newer one replaces. */
+  public void setReplacementListener(Consumer<String> listener) {
+    replacementListener = listener;
   }
 
   /**

@@ -114,6 +114,20 @@ class ReconnectionTest {
   }
 
   @Test
+  void reportsTheReplacementOfAConnectionThatOnlyThePeerHasClosed() throws IOException {
+    List<String> peerIds = new CopyOnWriteArrayList<>();
+    endpoints.get(acceptorIndex).transport.setReplacementListener(peerIds::add);
+    TcpProxy proxy = connectThroughProxy();
+    assertEquals(List.of(), peerIds);
+    setPeerAddress(dialerIndex, fixture.nodes.get(acceptorIndex).address());
+    proxy.startHalfOpenSilence();
+
+    runRounds(dialerIndex, LivenessMonitor.CLOSE_ROUND_COUNT);
+    exchangeFrames();
+    assertEquals(List.of("n" + dialerIndex), peerIds);
+  }
+
+  @Test
   void keepsAnIdleConnectionThatAnswersPings() throws IOException {
     connectThroughProxy();
     Endpoint dialer = endpoints.get(dialerIndex);

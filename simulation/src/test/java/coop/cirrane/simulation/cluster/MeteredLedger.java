@@ -163,7 +163,9 @@ record MeteredLedger(
   @Override
   public SignerBallots.Page readBallots(
       long epochNumber, SignerBallots selection, long fromHeight) {
-    return ledger.readBallots(epochNumber, selection, fromHeight);
+    return disk.getHistory() == SimulatedDisk.History.COMPLETE
+        ? ledger.readBallots(epochNumber, selection, fromHeight)
+        : new SignerBallots.Page(List.of(), OptionalLong.empty(), false);
   }
 
   @Override
@@ -187,7 +189,20 @@ record MeteredLedger(
   @Override
   public UnrecordedChoices.Comparison compareWithChain(
       UnrecordedChoices choices, UnrecordedChoices.Rivals rivals) {
-    return ledger.compareWithChain(choices, rivals);
+    return switch (disk.getHistory()) {
+      case COMPLETE -> ledger.compareWithChain(choices, rivals);
+      case BACKFILLING -> createEmptyComparison(choices, UnrecordedChoices.Status.AWAITS_BACKFILL);
+      case PRUNED -> createEmptyComparison(choices, UnrecordedChoices.Status.INCOMPLETE);
+    };
+  }
+
+  private static UnrecordedChoices.Comparison createEmptyComparison(
+      UnrecordedChoices choices, UnrecordedChoices.Status recordStatus) {
+    return new UnrecordedChoices.Comparison(
+        List.of(),
+        choices instanceof UnrecordedChoices.OfLateRecord
+            ? recordStatus
+            : UnrecordedChoices.Status.COMPARED);
   }
 
   @Override

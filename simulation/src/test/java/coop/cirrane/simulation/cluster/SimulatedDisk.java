@@ -25,6 +25,7 @@ public final class SimulatedDisk implements SigningJournal {
   private final List<byte[]> claimChunks = new ArrayList<>();
   private int previousClaimChunkCount;
   private long lastDamagedHeight;
+  private History history = History.COMPLETE;
   private final List<byte[]> pendingClaimChunks = new ArrayList<>();
   private int syncedRecordCount;
   private long writeCount;
@@ -121,6 +122,21 @@ public final class SimulatedDisk implements SigningJournal {
     }
     (chunk.target() == ClaimChunk.Target.PENDING ? pendingClaimChunks : claimChunks)
         .add(chunk.bytes());
+  }
+
+  /** Unless it is complete, no comparison of a held claim finds a stored block. */
+  public enum History {
+    COMPLETE,
+    BACKFILLING,
+    PRUNED
+  }
+
+  public void setHistory(History history) {
+    this.history = history;
+  }
+
+  History getHistory() {
+    return history;
   }
 
   public long countClaimBytes() {
