@@ -2,6 +2,7 @@ package coop.cirrane.faults.scenario;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.base.Stopwatch;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.faults.recorder.Submitter;
 import java.io.IOException;
@@ -25,6 +26,9 @@ final class DiskScenarios {
   /** More than the lag beyond which a node fetches a checkpoint. */
   private static final int CHECKPOINT_LAG_ENTRY_COUNT = 200_000;
 
+  /** More than the age of its last block beyond which a node asks for a checkpoint. */
+  private static final Duration CHECKPOINT_STATE_AGE = Duration.ofSeconds(21);
+
   private static final int BURST_SIZE = 4_000;
 
   private DiskScenarios() {}
@@ -35,6 +39,7 @@ final class DiskScenarios {
         List.copyOf(run.nodeIds.subList(run.nodeIds.size() - 2, run.nodeIds.size()));
     run.awaitCommits();
     run.killNodes(absentIds);
+    Stopwatch downtime = Stopwatch.createStarted();
     run.wipeNodes(List.of(absentIds.getFirst()));
     Submitter submitter = run.recorder.getSubmitter();
     for (int count = 0; count < CHECKPOINT_LAG_ENTRY_COUNT; count += BURST_SIZE) {
@@ -52,6 +57,8 @@ final class DiskScenarios {
         ProposalType.WEIGHT_CHANGE,
         absentIds.getFirst(),
         Integer.toString(run.network.getNode(absentIds.getFirst()).weight() + 1));
+    // Thread.sleep returns at once for a negative duration.
+    Thread.sleep(CHECKPOINT_STATE_AGE.minus(downtime.elapsed()));
     restartNodes(run, absentIds, false);
     for (String nodeId : absentIds) {
       checkState(
