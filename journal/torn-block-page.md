@@ -16,7 +16,7 @@ same block at the same time, so one power loss can destroy all copies.
 intact records and removes none, so a stale copy does no harm. A clean stop deletes the segment's copy. A start also replaces the last file of the
 block log through a rename; it rewrote that file in place.
 
-**Cost.** One more sync per write to the block log. It follows the completion of that write, so it delays only a block that arrives meanwhile.
+**Cost.** One more sync per write to the block log. A vote [waits for it](read-error-drops-records.md).
 One more sync per sync of the ledger, in the background.
 
 **Elsewhere.** The [claim files](torn-claim-page.md), [RocksDB](torn-manifest-page.md) and [other segment writes](torn-segment-page.md) had the same fault.

@@ -12,11 +12,10 @@
 **Cause.** `LastPage` skipped a file with any unreadable page. The other logs stopped at the first failed read. `ErrorReporter` dropped the message of an `UncheckedIOException`.
 
 **Fix.** `UnreadablePages` reads such a page as `0xff` bytes, so the repair of a scrambled page applies. Zeros would look like the end of a journal, and hide a rollback.
-A start replaces the file, since a write to a part of that page would fail too. The error can be transient, so a hard link keeps the original as `*.unreadable`.
+A start replaces the file, since a write to a part of that page would fail too. It does so [only for pages that an append can have torn](read-error-drops-records.md), or keeps the original.
 A journal that the copy cannot repair stays unchanged, and the node stops with its name.
 
-**Cost.** A start reads the block log and the claims once more. A repair needs free space for two copies of the file.
-After a transient error in an older page, the node continues without the blocks or claims that follow it in that file, as after a flipped bit.
+**Cost.** A start reads the block log and the claims once more. A repair needs free space for a copy of the file.
 
 **Tests.** `ErrorReporterTest`, and `UnreadableTornPageTest`, which injects EIO into a second JVM. All were seen failing without the fix, except the case in which a journal must stay unchanged.
 With the fix, each four-node case served the decision and passed another. The errors came from a preloaded library, not from a device.

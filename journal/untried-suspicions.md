@@ -4,7 +4,6 @@ Model-run tests and reviews of the fixes for 0.3.0 named these. A row that names
 
 | Area | Suspicion |
 | --- | --- |
-| Storage | `LastPage.restorePage` leaves its temporary file if a write fails. |
 | Deadlines | With signers that take 250 ms, an atomic proposal [expired behind a plain backlog](staggered-backlog-starves-atomic.md) in the simulator. |
 | Withdrawals | Members share a node's 4,096 held withdrawals and its space at the leader, so one can make another get `overloaded`, or wait. |
 | Late votes | A restart can lose a late yes if an epoch ends between the outcome and the batch's close. One of four runs lost five, and the cause was not traced. |

@@ -257,7 +257,6 @@ public final class NodeHost implements Host, AutoCloseable {
     if (!stores.isEmpty()) {
       blockLog.append(Lists.transform(stores, StoreTask::block));
       replicaThread.executeCompletion(() -> stores.forEach(store -> store.onDurable().run()));
-      blockLog.copyLastPage();
     }
   }
 

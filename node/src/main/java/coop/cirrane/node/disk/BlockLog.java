@@ -2,9 +2,12 @@ package coop.cirrane.node.disk;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Longs;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.vote.EpochView;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -18,12 +21,15 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Blocks that are not final yet, in segment files. A pruned segment is overwritten instead of
@@ -33,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * checksum covers the salt, so bytes left by the file's previous use never form a record.
  */
 public final class BlockLog implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(BlockLog.class);
+  private static final String SNAPSHOT_PREFIX = "unrepaired-";
   private static final int FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = 1 + Long.BYTES;
   private static final int RECORD_HEADER_BYTES = 2 * Integer.BYTES;
@@ -49,7 +57,6 @@ public final class BlockLog implements AutoCloseable {
   private final Deque<Path> freeSegments = new ArrayDeque<>();
   private @Nullable ActiveSegment active;
   private long endOffset;
-  private boolean isLastPageCopied;
 
   private record ActiveSegment(Path file, FileChannel channel, long salt) {}
 
@@ -64,22 +71,14 @@ public final class BlockLog implements AutoCloseable {
   public List<SignedBlock> load() throws IOException {
     DurableFiles.createDirectories(directory);
     List<SignedBlock> blocks = new ArrayList<>();
-    List<Path> files;
-    try (Stream<Path> paths = Files.list(directory)) {
-      files = paths.filter(path -> path.toString().endsWith(".log")).toList();
-    }
+    Set<Digest> hashes = new HashSet<>();
     long lastWriteMs =
-        files.stream().mapToLong(file -> file.toFile().lastModified()).max().orElse(0);
-    LastPage.restorePage(
-        directory.resolve(LastPage.FILE_NAME),
-        (_, file) ->
-            Set.copyOf(
-                Lists.transform(
-                    decodeSegment(ByteBuffer.wrap(Files.readAllBytes(file))),
-                    signed -> signed.block().header().computeHash())));
+        listSegments().stream().mapToLong(file -> file.toFile().lastModified()).max().orElse(0);
+    repairSnapshots();
+    List<Path> files = listSegments();
+    repairTornAppend(files);
     for (Path file : files) {
-      UnreadablePages.replaceFileIfUnreadable(file);
-      byte[] content = Files.readAllBytes(file);
+      byte[] content = readSegment(file);
       // The replica treats loaded blocks as durable, also if only the page cache held them. A sync
       // skips the pages of a sync that failed, so the segment that was active is written again.
       if (file.toFile().lastModified() >= lastWriteMs) {
@@ -88,13 +87,91 @@ public final class BlockLog implements AutoCloseable {
       DurableFiles.sync(file);
       lastViews.put(file, EpochView.FIRST);
       for (SignedBlock block : decodeSegment(ByteBuffer.wrap(content))) {
-        blocks.add(block);
+        if (hashes.add(block.block().header().computeHash())) {
+          blocks.add(block);
+        }
         recordView(file, block);
       }
     }
+    // The copy can lack a loaded block, and no append continues its segment.
+    Files.deleteIfExists(directory.resolve(LastPage.FILE_NAME));
     DurableFiles.sync(directory);
     blocks.sort(Comparator.comparing(block -> block.block().header().epochView()));
     return blocks;
+  }
+
+  private List<Path> listSegments() throws IOException {
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths.filter(path -> path.toString().endsWith(".log")).toList();
+    }
+  }
+
+  private void repairTornAppend(List<Path> files) throws IOException {
+    LastPage copy;
+    try {
+      copy = LastPage.readCopyOrThrow(directory.resolve(LastPage.FILE_NAME)).orElse(null);
+    } catch (IOException _) {
+      createSnapshot(files);
+      return;
+    }
+    if (copy != null) {
+      copy.repairTornAppend((_, version) -> scanHashes(version));
+    }
+  }
+
+  /**
+   * Keeps an unreadable page copy, and the segments, in a subdirectory. Either the copy was torn,
+   * or its error is transient and a segment needs it: a torn page looks like the end of a reused
+   * file.
+   */
+  private void createSnapshot(List<Path> files) throws IOException {
+    Path snapshot = Files.createTempDirectory(directory, SNAPSHOT_PREFIX);
+    for (Path file : files) {
+      DurableFiles.replace(snapshot.resolve(file.getFileName()), readSegment(file));
+    }
+    Path copyFile = directory.resolve(LastPage.FILE_NAME);
+    Files.move(copyFile, snapshot.resolve(LastPage.FILE_NAME));
+    DurableFiles.sync(snapshot);
+    LOG.warn("Cannot read {}; moved it to {}, where each start tries it again", copyFile, snapshot);
+  }
+
+  /** Replaces each snapshot whose page copy has become readable with its repaired segment. */
+  private void repairSnapshots() throws IOException {
+    for (Path snapshot : MoreFiles.listFiles(directory)) {
+      if (!snapshot.getFileName().toString().startsWith(SNAPSHOT_PREFIX)) {
+        continue;
+      }
+      LastPage copy;
+      try {
+        copy = LastPage.readCopyOrThrow(snapshot.resolve(LastPage.FILE_NAME)).orElse(null);
+      } catch (IOException _) {
+        continue;
+      }
+      if (copy != null && !Files.notExists(copy.getLogFile())) {
+        copy.repairTornAppend((_, version) -> scanHashes(version));
+        DurableFiles.renameFile(copy.getLogFile(), getSegmentPath(random.nextLong()));
+      }
+      MoreFiles.deleteRecursively(snapshot, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  private static Set<Digest> scanHashes(Path file) throws IOException {
+    return Set.copyOf(
+        Lists.transform(
+            decodeSegment(ByteBuffer.wrap(readSegment(file))),
+            signed -> signed.block().header().computeHash()));
+  }
+
+  private static byte[] readSegment(Path file) throws IOException {
+    try {
+      return Files.readAllBytes(file);
+    } catch (IOException e) {
+      throw new IOException(UnreadablePages.formatReadError(file) + ": " + e, e);
+    }
+  }
+
+  private Path getSegmentPath(long salt) {
+    return directory.resolve(HexFormat.of().toHexDigits(salt) + ".log");
   }
 
   static List<SignedBlock> decodeSegment(ByteBuffer segment) {
@@ -119,9 +196,11 @@ public final class BlockLog implements AutoCloseable {
     return blocks;
   }
 
-  /** Writes {@code blocks} with one sync. */
+  /**
+   * Syncs {@code blocks}, and then a copy of the page that the next append rewrites. The copy tells
+   * a start which unreadable pages hold no durable block.
+   */
   public void append(List<SignedBlock> blocks) throws IOException {
-    copyLastPage();
     ActiveSegment segment = active == null || endOffset >= SEGMENT_BYTES ? startSegment() : active;
     for (SignedBlock block : blocks) {
       ByteBuffer record = RECORD_BUFFER.take().writeLong(0).write(block).asByteBuffer();
@@ -133,18 +212,7 @@ public final class BlockLog implements AutoCloseable {
       recordView(segment.file(), block);
     }
     segment.channel().force(false);
-    isLastPageCopied = false;
-  }
-
-  /**
-   * Syncs a copy of the page that the next {@link #append} rewrites. That append does so itself
-   * unless this was called.
-   */
-  public void copyLastPage() throws IOException {
-    if (active != null && !isLastPageCopied) {
-      LastPage.readPage(active.file(), endOffset).writeCopy(LastPage.FILE_NAME);
-      isLastPageCopied = true;
-    }
+    LastPage.readPage(segment.file(), endOffset).writeCopy(LastPage.FILE_NAME);
   }
 
   /** Releases the segments whose blocks are all before {@code floor}. */
@@ -167,9 +235,10 @@ public final class BlockLog implements AutoCloseable {
     long salt = random.nextLong();
     Path file = freeSegments.poll();
     if (file == null) {
-      file = Files.createFile(directory.resolve(HexFormat.of().toHexDigits(salt) + ".log"));
+      file = Files.createFile(getSegmentPath(salt));
       DurableFiles.sync(directory);
     }
+    LastPage.readPage(file, 0).writeCopy(LastPage.FILE_NAME);
     ActiveSegment segment =
         new ActiveSegment(file, FileChannel.open(file, StandardOpenOption.WRITE), salt);
     active = segment;

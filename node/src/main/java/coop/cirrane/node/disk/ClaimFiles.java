@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,19 +52,33 @@ public final class ClaimFiles implements AutoCloseable {
     AppendFile(Path path) throws IOException {
       this.path = path;
       pageCopyFile = path.resolveSibling(LastPage.FILE_NAME + "-" + path.getFileName());
-      LastPage.restorePage(
-          pageCopyFile,
-          (_, version) ->
-              Streams.mapWithIndex(
-                      Streams.stream(readChunks(version)),
-                      (chunk, index) ->
-                          Map.entry(index, Checksums.computeCrc32c(ByteBuffer.wrap(chunk))))
-                  .collect(toImmutableSet()));
-      UnreadablePages.replaceFileIfUnreadable(path);
+      LastPage copy = null;
+      IOException copyFailure = null;
+      try {
+        copy = LastPage.readCopyOrThrow(pageCopyFile).orElse(null);
+      } catch (IOException e) {
+        copyFailure = e;
+      }
+      if (copy != null) {
+        copy.repairTornAppend((_, version) -> scanChecksums(version));
+      }
       for (byte[] chunk : readChunks(path)) {
         endOffset += RECORD_HEADER_BYTES + chunk.length;
       }
+      // A power loss tears the copy or the file, never both.
+      if (copyFailure != null && endOffset < path.toFile().length()) {
+        throw new UncheckedIOException(UnreadablePages.formatReadError(pageCopyFile), copyFailure);
+      }
       channel = openChannel().truncate(endOffset);
+      channel.force(true);
+      deletePageCopy(); // It can lack a loaded chunk.
+    }
+
+    /** Without a copy, a start takes every page as synced. The next append writes a new one. */
+    void deletePageCopy() throws IOException {
+      sync();
+      Files.deleteIfExists(pageCopyFile);
+      isLastPageCopied = false;
     }
 
     private FileChannel openChannel() throws IOException {
@@ -97,7 +112,7 @@ public final class ClaimFiles implements AutoCloseable {
 
     /** Saves the records in the page that the next append rewrites. */
     void copyLastPage() throws IOException {
-      if (!isLastPageCopied && endOffset > 0) {
+      if (!isLastPageCopied) {
         LastPage.readPage(path, endOffset).writeCopy(pageCopyFile.getFileName().toString());
       }
       isLastPageCopied = true;
@@ -106,8 +121,7 @@ public final class ClaimFiles implements AutoCloseable {
     @Override
     public void close() throws IOException {
       try (var _ = channel) {
-        sync();
-        Files.deleteIfExists(pageCopyFile); // No write is left that could tear.
+        deletePageCopy(); // No write is left that could tear.
       }
     }
   }
@@ -115,7 +129,9 @@ public final class ClaimFiles implements AutoCloseable {
   public ClaimFiles(Path directory) throws IOException {
     DurableFiles.createDirectories(directory);
     previousFile = directory.resolve("previous");
-    UnreadablePages.replaceFileIfUnreadable(previousFile);
+    if (UnreadablePages.isUnreadable(previousFile)) {
+      throw new IOException(UnreadablePages.formatReadError(previousFile));
+    }
     current = new AppendFile(directory.resolve("current"));
     pending = new AppendFile(directory.resolve("pending"));
     unreadFiles = List.of(previousFile, current.path, pending.path);
@@ -133,6 +149,13 @@ public final class ClaimFiles implements AutoCloseable {
     return chunks;
   }
 
+  private static Set<?> scanChecksums(Path file) {
+    return Streams.mapWithIndex(
+            Streams.stream(readChunks(file)),
+            (chunk, index) -> Map.entry(index, Checksums.computeCrc32c(ByteBuffer.wrap(chunk))))
+        .collect(toImmutableSet());
+  }
+
   /** Holds one page of the file in memory at a time. */
   private static Iterable<byte[]> readChunks(Path file) {
     return () ->
@@ -142,7 +165,7 @@ public final class ClaimFiles implements AutoCloseable {
 
           @Override
           protected byte @Nullable [] computeNext() {
-            if (page.isEmpty() && Files.exists(file)) {
+            if (page.isEmpty() && !Files.notExists(file)) {
               page.addAll(readPage(file, offset));
             }
             if (page.isEmpty()) {
@@ -178,7 +201,7 @@ public final class ClaimFiles implements AutoCloseable {
       }
       return chunks;
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot read the claims in " + file, e);
+      throw new UncheckedIOException(UnreadablePages.formatReadError(file), e);
     }
   }
 
@@ -193,7 +216,7 @@ public final class ClaimFiles implements AutoCloseable {
   /** The chunk is durable after the next {@link #sync}. */
   public void append(ClaimChunk chunk) throws IOException {
     if (chunk.target() == ClaimChunk.Target.NEW_GENERATION) {
-      current.sync();
+      current.deletePageCopy();
       Files.move(current.path, previousFile, StandardCopyOption.ATOMIC_MOVE);
       current.reopen();
       DurableFiles.syncParent(current.path);
@@ -204,6 +227,7 @@ public final class ClaimFiles implements AutoCloseable {
   /** Makes the held claims durable first, since they include some that were pending. */
   public void replacePending(byte[] chunk) throws IOException {
     current.sync();
+    pending.deletePageCopy();
     DurableFiles.replace(pending.path, encodeRecord(chunk));
     pending.reopen();
   }

@@ -14,15 +14,11 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The file beside a signing journal that holds the {@link DoublewriteRecord} of its last append.
  */
 final class DoublewriteFile implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(DoublewriteFile.class);
-
   private final Path file;
   private @Nullable FileChannel channel;
 
@@ -42,14 +38,10 @@ final class DoublewriteFile implements AutoCloseable {
     return journalFile.resolveSibling(journalFile.getFileName() + ".doublewrite");
   }
 
-  Optional<DoublewriteRecord> readRecord() {
+  Optional<DoublewriteRecord> readRecord() throws IOException {
     try {
       return DoublewriteRecord.decodeRecord(Files.readAllBytes(file));
     } catch (NoSuchFileException e) {
-      return Optional.empty();
-    } catch (IOException e) {
-      // A torn sector can be unreadable. The journal is not written while this file is.
-      LOG.warn("cannot read {} ({}); the signing journal is loaded without it", file, e.toString());
       return Optional.empty();
     }
   }

@@ -66,6 +66,15 @@ public final class DurableFiles {
     }
   }
 
+  /** Returns a path for a superseded version of {@code file} that no earlier one has. */
+  public static Path findOrphanPath(Path file) {
+    Path path = file.resolveSibling(file.getFileName() + ".orphan");
+    for (int number = 2; Files.exists(path); number++) {
+      path = file.resolveSibling(file.getFileName() + "." + number + ".orphan");
+    }
+    return path;
+  }
+
   public static Path getParent(Path file) {
     return requireNonNull(file.toAbsolutePath().getParent());
   }

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,12 +89,35 @@ public final class FileSigningJournal implements SigningJournal, AutoCloseable {
   }
 
   private List<JournalRecord> decodeContent(byte[] content) {
-    byte[] repaired =
-        doublewriteFile.readRecord().flatMap(record -> record.redoAppend(content)).orElse(content);
+    Optional<DoublewriteRecord> lastAppend;
+    try {
+      lastAppend = doublewriteFile.readRecord();
+    } catch (IOException e) {
+      return decodeIntactContent(content, e);
+    }
+    byte[] repaired = lastAppend.flatMap(record -> record.redoAppend(content)).orElse(content);
     if (!Arrays.equals(content, repaired)) {
       LOG.info("completed the last write to signing journal {} from its doublewrite file", file);
     }
     return JournalFormat.decodeFile(repaired);
+  }
+
+  /**
+   * A power loss tears the doublewrite file or the journal, never both. So if {@code content} is
+   * damaged, {@code doublewriteFailure} hides its repair.
+   */
+  private List<JournalRecord> decodeIntactContent(byte[] content, IOException doublewriteFailure) {
+    Path doublewritePath = DoublewriteFile.getPath(file);
+    LOG.warn("cannot read {} ({})", doublewritePath, doublewriteFailure.toString());
+    try {
+      if (!JournalFormat.hasTornTail(content)) {
+        return JournalFormat.decodeFile(content);
+      }
+    } catch (DecodingException e) {
+      doublewriteFailure.addSuppressed(e);
+    }
+    throw new UncheckedIOException(
+        UnreadablePages.formatReadError(doublewritePath), doublewriteFailure);
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * The bytes of a signing journal: a version line, one line per sync, then zero padding. A line is
@@ -46,6 +47,15 @@ final class JournalFormat {
 
   static boolean isLineByte(byte value) {
     return value == '\n' || (value >= '0' && value <= '9') || (value >= 'a' && value <= 'f');
+  }
+
+  /** Returns whether {@code content} has anything but zero padding after its last whole line. */
+  static boolean hasTornTail(byte[] content) {
+    int zeroOffset = Bytes.indexOf(content, (byte) 0);
+    int writtenLength = zeroOffset < 0 ? content.length : zeroOffset;
+    return writtenLength == 0
+        || content[writtenLength - 1] != '\n'
+        || IntStream.range(writtenLength, content.length).anyMatch(index -> content[index] != 0);
   }
 
   /** Returns the records before any torn tail, or throws {@link DecodingException} if corrupt. */

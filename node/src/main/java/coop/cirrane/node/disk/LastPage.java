@@ -10,12 +10,14 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The synced bytes in the last page of a log file, which a torn append can destroy. The log's
@@ -25,6 +27,7 @@ public final class LastPage {
   /** Starts the name of each file that holds a copy. It is in the directory of the log's files. */
   public static final String FILE_NAME = "last-page";
 
+  private static final Logger LOG = LoggerFactory.getLogger(LastPage.class);
   private static final int PAGE_BYTES = DoublewriteRecord.PAGE_BYTES;
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_NAME_BYTES = 255;
@@ -91,7 +94,17 @@ public final class LastPage {
     return endOffset;
   }
 
+  /** Returns nothing if the copy is missing, torn or unreadable. */
   public static Optional<LastPage> readCopy(Path copyFile) {
+    try {
+      return readCopyOrThrow(copyFile);
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Returns nothing if the copy is missing or torn, and throws if it is unreadable. */
+  public static Optional<LastPage> readCopyOrThrow(Path copyFile) throws IOException {
     try {
       ByteReader reader = new ByteReader(Files.readAllBytes(copyFile));
       int version = reader.readByte();
@@ -102,34 +115,90 @@ public final class LastPage {
               && Checksums.computeCrc32c(ByteBuffer.wrap(reader.copySince(0))) == reader.readInt()
           ? Optional.of(new LastPage(copyFile.resolveSibling(name), endOffset, bytes))
           : Optional.empty();
-    } catch (IOException | DecodingException _) {
+    } catch (NoSuchFileException | DecodingException _) {
       return Optional.empty(); // The copy is missing, or it was the torn write.
     }
   }
 
   /**
    * Atomically puts the copied page back into its file, if that adds intact records and removes
-   * none. A stale copy therefore does no harm.
+   * none. A stale copy therefore does no harm. A replaced file with unreadable pages remains as an
+   * orphan, since they can hold records that were synced after the copy.
    */
   public static void restorePage(Path copyFile, RecordScanner scanner) throws IOException {
-    LastPage copy = readCopy(copyFile).filter(LastPage::differsFromLog).orElse(null);
-    if (copy == null) {
+    LastPage copy = readCopy(copyFile).orElse(null);
+    if (copy != null) {
+      copy.restoreBytes(scanner);
+    }
+  }
+
+  /**
+   * Like {@link #restorePage}, but first replaces the unreadable pages from the copied one on,
+   * since a write to a part of one would fail too. Requires that the log reported no record after
+   * {@link #endOffset} as synced.
+   */
+  void repairTornAppend(RecordScanner scanner) throws IOException {
+    if (UnreadablePages.isUnreadable(logFile)) {
+      try {
+        long unreadableOffset = copyLogToCandidate();
+        if (unreadableOffset < getPageOffset()) { // No append tears such a page.
+          throw new IOException(
+              UnreadablePages.formatReadError(logFile)
+                  + ": read failed at offset "
+                  + unreadableOffset);
+        }
+        if (unreadableOffset == getPageOffset()) {
+          writeBytesToCandidate();
+        }
+        DurableFiles.renameFile(getCandidatePath(), logFile);
+        LOG.warn("Replaced the unreadable pages of the last append to {}", logFile);
+      } finally {
+        Files.deleteIfExists(getCandidatePath());
+      }
+    }
+    restoreBytes(scanner);
+  }
+
+  private void restoreBytes(RecordScanner scanner) throws IOException {
+    if (!differsFromLog()) {
       return;
     }
-    UnreadablePages.replaceFileIfUnreadable(copy.logFile);
-    Path candidate = copyFile.resolveSibling(FILE_NAME + ".repair.tmp");
-    Files.copy(copy.logFile, candidate, StandardCopyOption.REPLACE_EXISTING);
-    try (FileChannel channel = FileChannel.open(candidate, StandardOpenOption.WRITE)) {
-      DurableFiles.writeFully(
-          channel, ByteBuffer.wrap(copy.bytes), copy.endOffset - copy.bytes.length);
+    try {
+      long unreadableOffset = copyLogToCandidate();
+      writeBytesToCandidate();
+      Set<?> oldRecords = scanner.scanRecords(logFile, logFile);
+      Set<?> newRecords = scanner.scanRecords(logFile, getCandidatePath());
+      if (newRecords.size() > oldRecords.size() && newRecords.containsAll(oldRecords)) {
+        if (unreadableOffset != Long.MAX_VALUE) {
+          Path orphan = Files.createLink(DurableFiles.findOrphanPath(logFile), logFile);
+          DurableFiles.syncParent(orphan);
+          LOG.warn("Cannot read all of {}; repairing it and keeping it as {}", logFile, orphan);
+        }
+        DurableFiles.renameFile(getCandidatePath(), logFile);
+      }
+    } finally {
+      Files.deleteIfExists(getCandidatePath());
     }
-    Set<?> oldRecords = scanner.scanRecords(copy.logFile, copy.logFile);
-    Set<?> newRecords = scanner.scanRecords(copy.logFile, candidate);
-    if (newRecords.size() > oldRecords.size() && newRecords.containsAll(oldRecords)) {
-      DurableFiles.renameFile(candidate, copy.logFile);
-    } else {
-      Files.delete(candidate);
+  }
+
+  private long copyLogToCandidate() throws IOException {
+    try (RandomAccessFile input = new RandomAccessFile(logFile.toFile(), "r")) {
+      return UnreadablePages.copyFile(input, getCandidatePath());
     }
+  }
+
+  private void writeBytesToCandidate() throws IOException {
+    try (FileChannel channel = FileChannel.open(getCandidatePath(), StandardOpenOption.WRITE)) {
+      DurableFiles.writeFully(channel, ByteBuffer.wrap(bytes), getPageOffset());
+    }
+  }
+
+  private Path getCandidatePath() {
+    return logFile.resolveSibling(FILE_NAME + ".repair.tmp");
+  }
+
+  private long getPageOffset() {
+    return endOffset - bytes.length;
   }
 
   /** A file that is missing or ends before {@link #endOffset} was not damaged by an append. */

@@ -9,15 +9,14 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.LongSummaryStatistics;
+import java.util.function.LongConsumer;
 
 /**
  * Turns pages whose read fails into invalid bytes, so that a log recovers from both in one way. A
  * disk reports a torn or damaged sector as EIO. See journal/unreadable-torn-page.md.
  */
 public final class UnreadablePages {
-  private static final Logger LOG = LoggerFactory.getLogger(UnreadablePages.class);
   private static final int PAGE_BYTES = DoublewriteRecord.PAGE_BYTES;
   private static final int WINDOW_BYTES = 1 << 20;
 
@@ -28,6 +27,11 @@ public final class UnreadablePages {
 
   /** Reads a range of {@code file}, with {@link #FILL_BYTE} for each page whose read fails. */
   public static byte[] readRange(RandomAccessFile file, long offset, int byteCount) {
+    return readRange(file, offset, byteCount, _ -> {});
+  }
+
+  private static byte[] readRange(
+      RandomAccessFile file, long offset, int byteCount, LongConsumer onUnreadableOffset) {
     byte[] bytes = new byte[byteCount];
     for (int start = 0; start < byteCount; ) {
       int end = (int) Math.min(byteCount, start + PAGE_BYTES - (offset + start) % PAGE_BYTES);
@@ -36,48 +40,47 @@ public final class UnreadablePages {
         file.readFully(bytes, start, end - start);
       } catch (IOException _) {
         Arrays.fill(bytes, start, end, FILL_BYTE);
+        onUnreadableOffset.accept(offset + start);
       }
       start = end;
     }
     return bytes;
   }
 
-  /** Writes all of {@code file}, as {@link #readRange} returns it, to {@code target}. */
-  public static void copyFile(RandomAccessFile file, Path target) throws IOException {
+  /**
+   * Writes all of {@code file}, as {@link #readRange} returns it, to {@code target}.
+   *
+   * @return the offset of the first unreadable page, or {@link Long#MAX_VALUE}
+   */
+  public static long copyFile(RandomAccessFile file, Path target) throws IOException {
     long length = file.length();
+    LongSummaryStatistics unreadableOffsets = new LongSummaryStatistics();
     try (OutputStream output = Files.newOutputStream(target)) {
       for (long start = 0; start < length; start += WINDOW_BYTES) {
-        output.write(readRange(file, start, (int) Math.min(length - start, WINDOW_BYTES)));
+        int byteCount = (int) Math.min(length - start, WINDOW_BYTES);
+        output.write(readRange(file, start, byteCount, unreadableOffsets));
       }
+    }
+    return unreadableOffsets.getMin();
+  }
+
+  /** Returns whether {@code file} exists and a read of it fails. */
+  static boolean isUnreadable(Path file) {
+    try (InputStream input = Files.newInputStream(file)) {
+      ByteStreams.exhaust(input);
+      return false;
+    } catch (NoSuchFileException _) {
+      return false;
+    } catch (IOException _) {
+      return true;
     }
   }
 
-  /**
-   * Atomically replaces {@code file} with a readable copy, if it exists and a read fails. A write
-   * to a part of an unreadable page would fail too.
-   */
-  static void replaceFileIfUnreadable(Path file) throws IOException {
-    try (InputStream input = Files.newInputStream(file)) {
-      ByteStreams.exhaust(input);
-      return;
-    } catch (NoSuchFileException _) {
-      return;
-    } catch (IOException e) {
-      LOG.warn(
-          "Cannot read all of {} ({}); replacing it with its readable pages", file, e.toString());
-    }
-    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-    try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
-      copyFile(input, temporaryFile);
-    }
-    // The error can be transient, so the original keeps a name.
-    Path original = file.resolveSibling(file.getFileName() + ".unreadable");
-    try {
-      Files.deleteIfExists(original);
-      Files.createLink(original, file);
-    } catch (IOException e) {
-      LOG.warn("Cannot keep {} as {}: {}", file, original, e.toString());
-    }
-    DurableFiles.renameFile(temporaryFile, file);
+  /** Returns the message of a start that stops because the read error can be transient. */
+  static String formatReadError(Path file) {
+    return "cannot read "
+        + file
+        + ", which can hold synced records (start again; if that fails, see \"Read errors\" in"
+        + " docs/operators/storage.md)";
   }
 }

@@ -139,7 +139,10 @@ class BlockLogTest {
                 .findAny()
                 .orElseThrow();
         long syncedLength = Files.size(segment);
+        byte[] pageCopy = Files.readAllBytes(directory.resolve(LastPage.FILE_NAME));
         log.append(List.of(createBlock(blocks.size(), 1)));
+        // An interrupted append does not reach its copy.
+        Files.write(directory.resolve(LastPage.FILE_NAME), pageCopy);
         TestFiles.scramblePage(segment, syncedLength);
       }
       assertEquals(blocks, load());
@@ -153,6 +156,7 @@ class BlockLogTest {
       log.append(List.of(createBlock(1, 0), createBlock(2, 0)));
       log.append(List.of(createBlock(3, 0)));
     }
+    byte[] staleCopy = Files.readAllBytes(copyFile);
     List<SignedBlock> blocks = List.of(createBlock(9, 0));
     try (BlockLog log = new BlockLog(directory)) {
       log.load();
@@ -160,8 +164,9 @@ class BlockLogTest {
       log.append(blocks);
     }
     assertEquals(1, listSegments().size());
+    Files.write(copyFile, staleCopy);
     assertEquals(blocks, load());
-    TestFiles.scramblePage(copyFile, 0);
+    TestFiles.scramblePage(Files.write(copyFile, staleCopy), 0);
     assertEquals(blocks, load());
     Files.write(copyFile, new byte[0]);
     assertEquals(blocks, load());

@@ -41,10 +41,9 @@ class UnreadableTornPageTest {
           int loadedCount = log.load().size();
           log.prune(new EpochView(1, 0)); // The appends reuse the file.
           for (int view = 1; view <= count; view++) {
-            log.append(List.of(new BlockLogTest().createBlock(view, 1)));
+            log.append(List.of(new BlockLogTest().createBlock(loadedCount + view, 1)));
           }
-          log.copyLastPage();
-          TestFiles.copyDirectory(directory, image);
+          copyLog(directory, image);
           return loadedCount;
         }
       }
@@ -67,7 +66,7 @@ class UnreadableTornPageTest {
             files.append(new ClaimChunk(ClaimChunk.Target.CURRENT_GENERATION, new byte[500]));
           }
           files.sync();
-          TestFiles.copyDirectory(directory, image);
+          copyLog(directory, image);
           return loadedCount;
         }
       }
@@ -84,7 +83,7 @@ class UnreadableTornPageTest {
           for (int view = 1; view <= count; view++) {
             journal.append(List.of(FileSigningJournalTest.createVote(view)));
           }
-          TestFiles.copyDirectory(directory, image);
+          copyLog(directory, image);
           return loadedCount;
         }
       }
@@ -127,15 +126,22 @@ class UnreadableTornPageTest {
       appender.append(appender.getNextHeight(), writer -> writer.writeFixed(new byte[500]));
     }
     log.sync();
-    TestFiles.copyDirectory(log.getDirectory(), image);
+    copyLog(log.getDirectory(), image);
     return loadedCount;
+  }
+
+  /** The second JVM makes no copy, since a file can stay unreadable for it. */
+  private static void copyLog(Path directory, Path image) throws IOException {
+    if (!directory.equals(image)) {
+      TestFiles.copyDirectory(directory, image);
+    }
   }
 
   /** Runs in the second JVM. */
   public static void main(String[] arguments) throws IOException {
     long loadedCount =
         LogType.valueOf(arguments[0])
-            .appendRecords(Path.of(arguments[1]), 1, Path.of(arguments[2]));
+            .appendRecords(Path.of(arguments[1]), 1, Path.of(arguments[1]));
     System.out.println("loaded " + loadedCount + " records");
   }
 
@@ -153,8 +159,7 @@ class UnreadableTornPageTest {
         expectedExitCode,
         UnreadableTornPageTest.class,
         type.name(),
-        image.toString(),
-        directory.resolve("next-image").toString());
+        image.toString());
   }
 
   private static void assertLoadedCount(int expectedCount, String output) {
@@ -177,10 +182,12 @@ class UnreadableTornPageTest {
   })
   void anUnreadableTornPageLosesNoSyncedRecord(LogType type, int recordCount, int pageIndex)
       throws Exception {
-    if (type == LogType.BLOCKS) {
-      Files.createFile(directory.resolve("free.log"));
-    }
     type.appendRecords(directory, recordCount, image);
+    if (type == LogType.BLOCKS && recordCount == 0) {
+      try (BlockLog log = new BlockLog(image)) {
+        log.append(List.of()); // Starts the segment.
+      }
+    }
     Path file = type.findFile(image);
     long endOffset = type.findEndOffset(file);
     int redoneCount = type == LogType.JOURNAL ? 100 : 0;
@@ -197,29 +204,6 @@ class UnreadableTornPageTest {
     assertLoadedCount(
         recordCount + redoneCount,
         openWithUnreadablePage(type, file, endOffset + pageIndex * 4_096L, 0));
-  }
-
-  /** The read error can be transient, so the original file must remain. */
-  @Test
-  void anUnreadablePageOfOlderClaimsEndsTheirFile() throws Exception {
-    LogType.CLAIMS.appendRecords(directory, 60, image);
-    Path file = Files.move(image.resolve("current"), image.resolve("previous"));
-    byte[] content = Files.readAllBytes(file);
-
-    String output = openWithUnreadablePage(LogType.CLAIMS, file, 4_096, 0);
-    assertLoadedCount(8, output);
-    assertArrayEquals(content, Files.readAllBytes(image.resolve("previous.unreadable")));
-  }
-
-  /** Expected failure: the second start should load 60 records. */
-  @ParameterizedTest
-  @CsvSource({"BLOCKS", "CLAIMS"})
-  void knownIssueATransientReadErrorDropsLaterRecords(LogType type) throws Exception {
-    type.appendRecords(directory, 60, image);
-    openWithUnreadablePage(type, type.findFile(image), 4_096, 0);
-
-    long loadedCount = type.appendRecords(image, 0, directory.resolve("last-image"));
-    assertTrue(loadedCount > 0 && loadedCount < 60, "loaded " + loadedCount + " records");
   }
 
   @Test

@@ -55,7 +55,7 @@ public final class OrphanFiles {
 
   /** Durably renames {@code source}, which is a version of {@code segment}, to an orphan. */
   synchronized void moveFile(Path source, Path segment) throws IOException {
-    Path path = findUnusedPath(segment);
+    Path path = DurableFiles.findOrphanPath(segment);
     DurableFiles.renameFile(source, path);
     addPath(path);
   }
@@ -68,7 +68,7 @@ public final class OrphanFiles {
       isLinked |= Files.exists(path) && Files.isSameFile(path, segment);
     }
     if (!isLinked) {
-      addPath(Files.createLink(findUnusedPath(segment), segment));
+      addPath(Files.createLink(DurableFiles.findOrphanPath(segment), segment));
       LOG.warn("Cannot read all of {}; keeping it as {}", segment, paths.getLast());
     }
     DurableFiles.syncParent(segment);
@@ -77,15 +77,6 @@ public final class OrphanFiles {
   /** Makes the next reads search the pages again that were unreadable. */
   public synchronized void discardFailedScans() {
     scans.values().removeIf(SegmentFile.Scan::hasReadFailure);
-  }
-
-  /** Returns a path for an orphan of {@code segment} that no earlier orphan has. */
-  private static Path findUnusedPath(Path segment) {
-    Path path = segment.resolveSibling(segment.getFileName() + ".orphan");
-    for (int number = 2; Files.exists(path); number++) {
-      path = segment.resolveSibling(segment.getFileName() + "." + number + ".orphan");
-    }
-    return path;
   }
 
   /** Neither reads the disk nor waits for a read. */

@@ -307,23 +307,12 @@ public final class SegmentLog implements Closeable {
 
   /** Repairs the pages that the {@link PageCopyFiles} hold. It must precede {@link #recover}. */
   public void restoreLastPage() throws IOException {
-    moveUnreadableFiles();
     for (PageCopyFiles copyFiles : PageCopyFiles.values()) {
       for (String name : copyFiles.names) {
         LastPage.restorePage(directory.resolve(name), SegmentLog::scanRecordIndexes);
-        moveUnreadableFiles();
       }
     }
     orphans.loadPaths(directory);
-  }
-
-  /** Turns the originals that {@link LastPage#restorePage} has replaced into orphans. */
-  private void moveUnreadableFiles() throws IOException {
-    try (var paths = Files.newDirectoryStream(directory, "[0-9]".repeat(16) + ".seg.unreadable*")) {
-      for (Path path : paths) {
-        orphans.moveFile(path, getPath(SegmentFile.parseFirstHeight(path)));
-      }
-    }
   }
 
   /** Requires that their appender has no unsynced write. */
