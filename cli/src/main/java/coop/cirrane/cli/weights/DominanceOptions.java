@@ -62,22 +62,31 @@ public final class DominanceOptions {
       long excess = computeExcess(current, member.id());
       long estimatedExcess = excess;
       List<List<KeyChange>> selected = new ArrayList<>();
+      // Omits those that do nothing alone and lower the share in order, such as a readmission.
+      List<List<KeyChange>> selectedWithoutLosses = new ArrayList<>();
       for (int index = 0; index < singleResults.size(); index++) {
-        long gain =
-            Math.max(
-                computeExcess(singleResults.get(index), member.id()) - excess,
-                computeExcess(steps.get(index + 1), member.id())
-                    - computeExcess(steps.get(index), member.id()));
+        long singleGain = computeExcess(singleResults.get(index), member.id()) - excess;
+        long orderedGain =
+            computeExcess(steps.get(index + 1), member.id())
+                - computeExcess(steps.get(index), member.id());
+        long gain = Math.max(singleGain, orderedGain);
         if (gain >= 0) {
           estimatedExcess += gain;
           selected.add(changesByProposal.get(index));
+          if (gain > 0 || orderedGain == 0) {
+            selectedWithoutLosses.add(changesByProposal.get(index));
+          }
         }
       }
       // The estimate counts a node twice if two proposals change it.
       if (estimatedExcess >= 0) {
         results.add(applyProposals(current, selected).getLast());
+        if (selectedWithoutLosses.size() < selected.size()) {
+          results.add(applyProposals(current, selectedWithoutLosses).getLast());
+        }
       }
     }
+    results.addAll(steps);
     for (Snapshot next : results) {
       describeDominant(next, member -> hasGrown(member, current, next))
           .forEach(descriptions::putIfAbsent);

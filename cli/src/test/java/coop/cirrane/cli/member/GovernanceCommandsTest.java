@@ -40,6 +40,7 @@ import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -351,6 +352,61 @@ class GovernanceCommandsTest {
                 "--no-wait")
             .stderr();
     assertTrue(errors.contains("member member-0 holds 35 of the total weight 105"), errors);
+  }
+
+  /** Each operation is a node index after '-' for its removal, or '+' for its readmission. */
+  private static List<KeyChange> createNodeChanges(Snapshot snapshot, String operations) {
+    return Stream.of(operations.split(" ", -1))
+        .map(
+            operation -> {
+              NodeInfo node = snapshot.getNode(Integer.parseInt(operation.substring(1)));
+              return new KeyChange(
+                  "membership_change",
+                  node.nodeId(),
+                  operation.startsWith("+")
+                      ? TestNetwork.formatNodeAddition(node)
+                      : "{\"action\":\"remove_node\"}");
+            })
+        .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-3 +3 -4 +4", "-3 -4 +3 +4"})
+  void warnsOfADominantMemberIfLaterRowsReadmitRemovedNodes(String operations) {
+    TestNetwork network = TestNetwork.createNative(80, 100, 100, 40, 40, 100);
+    Snapshot first = network.genesis().snapshot();
+    NodeInfo second = network.createNode("second", first.getNode(0).memberId(), 80, "east");
+    Snapshot snapshot =
+        new Snapshot(
+            0, first.members(), Stream.concat(first.nodes().stream(), Stream.of(second)).toList());
+    List<String> warnings =
+        DominanceOptions.listWarnings(
+            snapshot, createNodeChanges(snapshot, operations).stream().map(List::of).toList());
+    assertEquals(1, warnings.size());
+    assertTrue(
+        warnings.getFirst().contains("holds 160 of the total weight 460"), warnings.getFirst());
+  }
+
+  /** Both files send the two removals at once, which would leave 3 nodes. */
+  @Test
+  @Tag("known-issue")
+  void knownIssueADryRunAssumesTheFileOrderOfDifferentKeys() throws IOException {
+    propose(0, "weight_change", "node-2", "26");
+    awaitEpoch(1);
+    Function<String, String> formatTable =
+        operations ->
+            createNodeChanges(cluster.getGenesis().snapshot(), operations).stream()
+                .map(
+                    change -> CSVFormat.DEFAULT.format(change.type(), change.key(), change.value()))
+                .collect(Collectors.joining("\n", "type,key,value\n", "\n"));
+    assertEquals(
+        1,
+        proposeFile(1, formatTable.apply("-3 -4 +3 +4"), "--dry-run")
+            .at("/counts/would_be_superseded")
+            .asInt());
+    assertEquals(
+        4,
+        proposeFile(0, formatTable.apply("-3 +3 -4 +4"), "--dry-run").at("/counts/valid").asInt());
   }
 
   @Test
