@@ -221,6 +221,10 @@ class StorageCommandsTest {
     runCommand(0, "backup", "--data-dir", data, "--output", backup);
     Files.write(segments.getLast(), lastSegment);
     Path backupFile = backup.resolve(segments.getFirst().getFileName());
+    // A killed backup leaves a torn copy of its last file.
+    Files.write(
+        Files.createDirectory(backup.resolve("staging.tmp")).resolve(backupFile.getFileName()),
+        Arrays.copyOf(Files.readAllBytes(backupFile), 5_000));
     JsonNode result = runCommand(0, "backup", "--data-dir", data, "--output", backup);
     assertEquals(expected.get("block_count"), result.get("block_count"));
     assertEquals(
@@ -339,6 +343,23 @@ class StorageCommandsTest {
 
     runCommand(1, "backup", "--data-dir", data, "--output", backup);
     assertArrayEquals(damagedBytes, Files.readAllBytes(file));
+  }
+
+  @Test
+  void backupResumesAfterItsOneRemedyForATruncatedFile() throws IOException {
+    Path backup = directory.resolve("backup");
+    runCommand(0, "backup", "--data-dir", data, "--output", backup);
+    Path file = backup.resolve(segments.getFirst().getFileName());
+    byte[] bytes = Files.readAllBytes(file);
+    Files.write(file, Arrays.copyOf(bytes, 5_000));
+
+    String error =
+        runCommand(1, "backup", "--data-dir", data, "--output", backup).get("error").asText();
+    assertEquals(
+        "; move the file away to copy its blocks again", error.substring(error.indexOf(';')));
+    Files.move(file, directory.resolve("truncated"));
+    runCommand(0, "backup", "--data-dir", data, "--output", backup);
+    assertArrayEquals(bytes, Files.readAllBytes(file));
   }
 
   /** An interrupted backup of an earlier release leaves such a file. */

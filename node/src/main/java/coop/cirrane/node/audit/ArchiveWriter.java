@@ -103,7 +103,7 @@ public final class ArchiveWriter implements Closeable {
    * which would hide the loss.
    */
   private static long checkLastFile(Path directory, long firstHeight) throws IOException {
-    try (SegmentReader reader = new SegmentReader(directory, firstHeight)) {
+    try (SegmentReader reader = new SegmentReader(directory, firstHeight, "")) {
       long endHeight = firstHeight;
       while (reader.readNext() != null) {
         endHeight++;

@@ -33,6 +33,7 @@ final class SegmentReader implements Closeable {
   private long offset;
   private long nextHeight;
   private final long fromHeight;
+  private final String truncationRemedy;
 
   /** Negative until the first {@link #readNextFinal}. */
   private long lastHeadHeight = -1;
@@ -44,6 +45,17 @@ final class SegmentReader implements Closeable {
 
   /** Accepts a data directory, a backup or a directory of segment files. */
   SegmentReader(Path directory, long fromHeight) throws IOException {
+    this(
+        directory,
+        fromHeight,
+        "; to accept this prefix, move the files to a subdirectory '"
+            + LedgerStorage.SEGMENTS_DIRECTORY
+            + "'");
+  }
+
+  /** {@code truncationRemedy} ends the error for a backup whose last file is truncated. */
+  SegmentReader(Path directory, long fromHeight, String truncationRemedy) throws IOException {
+    this.truncationRemedy = truncationRemedy;
     NavigableMap<Long, Path> segments = listSegments(directory);
     this.fromHeight = fromHeight;
     isDataDirectory = Files.isDirectory(directory.resolve(LedgerStorage.SEGMENTS_DIRECTORY));
@@ -162,10 +174,10 @@ final class SegmentReader implements Closeable {
       check(isIntact, "%s is damaged at offset %s, after block %s", path, offset, nextHeight - 1);
       check(
           isSealed || isDataDirectory,
-          "%s is truncated after block %s; to accept this prefix, move the files to a subdirectory '%s'",
+          "%s is truncated after block %s%s",
           path,
           nextHeight - 1,
-          LedgerStorage.SEGMENTS_DIRECTORY);
+          truncationRemedy);
       close();
     }
     return null;
