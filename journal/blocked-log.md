@@ -12,3 +12,4 @@ for at most a second, after the service has closed. Other commands still write d
 **Test.** `LogQueueTest`, which timed out with the queue left out.
 
 **Cost.** A kill loses the queued lines. A node that fails while the pipe is full still waits to print its error before it exits.
+`BlockedStderrTest.knownIssueAFailedNodeExitsOnlyOnceStderrIsRead` shows that for a failed start.

@@ -28,3 +28,4 @@ refilled. Its time now advances with blocks, `status` names the lead, and `--dea
 correction of a ledger that has only ever had slow clocks. Speed was not measured. No format changes.
 
 **Limit.** On a ledger that is ahead, `status` still exits with 0, and `MemberSigner` needs a duration that includes the lead.
+`ClockRuleTest.knownIssueTheLedgerTimeStaysAheadOfCorrectedClocks` shows the refusal of an ordinary deadline.

@@ -17,3 +17,4 @@ halt. Its nodes hold the same chain and receive the same certificate as in the a
 
 **Limit.** A node whose ledger is still in the old epoch, as during a catch-up from the genesis, takes those keys for current ones.
 It can be halted or misled like a verifier that starts from the genesis.
+`DeepForkTest.knownIssueRetiredKeysHaltANodeThatIsStillInTheirEpoch` shows the halt.

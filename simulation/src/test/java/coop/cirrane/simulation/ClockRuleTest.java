@@ -9,6 +9,7 @@ import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.Ledger;
+import coop.cirrane.ledger.Rejection;
 import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.cluster.ClusterOptions;
 import coop.cirrane.simulation.cluster.SimulatedNode;
@@ -186,6 +187,35 @@ class ClockRuleTest extends ClusterTest {
       assertOutcome(Outcome.PASSED, client.submit(ProposalType.DISPATCH_RULE, lifetime));
     }
     assertTrue(getLedgerTimeMs() < cluster.getWallTimeMs() + leadMs - 20_000);
+  }
+
+  /** Expected failure: with correct clocks, an ordinary deadline should pass. 0 is the control. */
+  @ParameterizedTest(name = "{0} days ahead")
+  @ValueSource(ints = {0, 40})
+  void knownIssueTheLedgerTimeStaysAheadOfCorrectedClocks(int leadDays) {
+    start(createOptions(1, 4));
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    setAllClocks(Duration.ofDays(leadDays).toMillis());
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runUntilReady(TIMEOUT);
+    assertOutcome(
+        Outcome.PASSED, client.submit(ProposalType.DISPATCH_RULE, LIFETIME.plusDays(leadDays)));
+    setAllClocks(0);
+    advanceSeconds(20);
+
+    SignedProposal proposal =
+        client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME);
+    List<Optional<Rejection.Code>> results = new ArrayList<>();
+    cluster
+        .getNode(0)
+        .execute(replica -> results.add(replica.submitProposal(proposal).map(Rejection::code)));
+    advanceSeconds(5);
+    boolean isAhead = leadDays > 0;
+    assertEquals(isAhead, getLedgerTimeMs() > cluster.getWallTimeMs());
+    assertEquals(
+        List.of(isAhead ? Optional.of(Rejection.Code.DEADLINE_PASSED) : Optional.empty()), results);
+    assertEquals(
+        isAhead ? Optional.empty() : Optional.of(Outcome.PASSED), client.findOutcome(proposal));
   }
 
   private long getLedgerTimeMs() {

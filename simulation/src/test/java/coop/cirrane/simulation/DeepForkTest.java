@@ -102,19 +102,7 @@ class DeepForkTest extends ClusterTest {
     advanceSeconds(1);
     Block rival = createRivalBlock(node);
     submitProposals(node, 3);
-    for (int index = 1; index <= rotatedCount; index++) {
-      SimulatedNode successor =
-          cluster.addNode(
-              cluster.getNode(index).getId(),
-              SimulatedKeys.derive(cluster.getScheme(), "successor" + index),
-              Behavior.HONEST);
-      client.submitNode(successor, 10, LIFETIME);
-      runUntilEpoch(index);
-      cluster.getNode(index).crash();
-      successor.start();
-      cluster.runUntilCaughtUp(TIMEOUT);
-      cluster.runUntilReady(TIMEOUT);
-    }
+    rotateKeys(rotatedCount);
     cluster.getInvariants().disable();
 
     sendFinalization(node, rival, 3, hasHeader);
@@ -130,6 +118,55 @@ class DeepForkTest extends ClusterTest {
     assertTrue(node.getHeadHeight() > height);
     Invariants.Fork reported = Iterables.getOnlyElement(cluster.getInvariants().getForks());
     assertEquals(rival.hash(), reported.second().certificate().blockHash());
+  }
+
+  /** Expected failure: the restored node should not halt. In the control, it catches up first. */
+  @ParameterizedTest(name = "isInOldEpoch={0}")
+  @CsvSource({"false", "true"})
+  void knownIssueRetiredKeysHaltANodeThatIsStillInTheirEpoch(boolean isInOldEpoch) {
+    start(createOptions(1, 4).setBehavior(0, SCRIPTED));
+    SimulatedNode node = cluster.getNode(3);
+    submitProposals(node, 3);
+    advanceSeconds(1);
+    Block rival = createRivalBlock(node);
+    submitProposals(node, 3);
+    advanceSeconds(5);
+    var oldDisk = node.getDisk().copy();
+    var oldSenderDisk = cluster.getNode(0).getDisk().copy();
+    rotateKeys(2);
+    cluster.getInvariants().disable();
+    node.crash();
+    node.rollBackDisk(oldDisk);
+    if (isInOldEpoch) {
+      cluster.getNode(0).crash();
+      cluster.getNode(0).rollBackDisk(oldSenderDisk);
+      cluster.getNetwork().partition(cluster.getNodes(0, 3));
+      cluster.getNode(0).start();
+    }
+    node.start();
+    advanceSeconds(10);
+    assertEquals(isInOldEpoch, node.getStatus().epoch() == 0);
+
+    sendFinalization(node, rival, 3, true);
+    advanceSeconds(5);
+    assertEquals(isInOldEpoch, node.getStatus().phase() == ReplicaStatus.Phase.HALTED);
+  }
+
+  /** Replaces the keys of nodes 1 to {@code rotatedCount}, in one epoch each. */
+  private void rotateKeys(int rotatedCount) {
+    for (int index = 1; index <= rotatedCount; index++) {
+      SimulatedNode successor =
+          cluster.addNode(
+              cluster.getNode(index).getId(),
+              SimulatedKeys.derive(cluster.getScheme(), "successor" + index),
+              Behavior.HONEST);
+      client.submitNode(successor, 10, LIFETIME);
+      runUntilEpoch(index);
+      cluster.getNode(index).crash();
+      successor.start();
+      cluster.runUntilCaughtUp(TIMEOUT);
+      cluster.runUntilReady(TIMEOUT);
+    }
   }
 
   private Block createRivalBlock(SimulatedNode node) {
