@@ -13,3 +13,4 @@
 In one rerun of each case with real processes, nothing expired.
 
 **Cost.** Up to 65,536 answers in memory. A reload or restart forgets them, as it does an answer in an aborted poll, so a webhook must answer a repeated question whose answer it has already given.
+The manual requires that, and such a webhook loses no ballot (`aReloadedPolicyAsksAgainAboutAnAnsweredChange`).

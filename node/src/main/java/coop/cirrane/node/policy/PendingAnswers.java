@@ -108,6 +108,19 @@ final class PendingAnswers {
     }
   }
 
+  /**
+   * The lost response to a request with {@code questions} can have revoked any of their yes
+   * answers.
+   */
+  void onResponseLost(List<WebhookQuestion> questions) {
+    for (WebhookQuestion question : questions) {
+      for (Item item = question.firstItem; item != null; item = item.next()) {
+        unusedAnswers.computeIfPresent(
+            item.id(), (_, kept) -> kept.action() == Action.YES ? null : kept);
+      }
+    }
+  }
+
   private void answerItem(Item item, Verdict answer) {
     itemsById.remove(item.id());
     Verdict verdict = item.applyObstacle(answer);

@@ -202,11 +202,9 @@ final class StoredQuestions {
     long blockTimeMs = replica.finalizedState().get().timestampMs();
     while (!roundRows.isEmpty()) {
       Row row = roundRows.remove();
-      boolean isClosed = replica.isBatchClosed().test(row.height());
-      if ((!isClosed && deferred.index.findBatch(row.openingHash()).isPresent())
-          || row.openedMs() + Limits.MAX_DEADLINE_INTERVAL_MS < blockTimeMs) {
+      if (row.openedMs() + Limits.MAX_DEADLINE_INTERVAL_MS < blockTimeMs) {
         inheritedRows.remove(row);
-      } else if (isClosed) {
+      } else if (replica.isBatchClosed().test(row.height())) {
         var batch =
             new AwaitingBatch(
                 createProposalView(row),
@@ -276,8 +274,15 @@ final class StoredQuestions {
     DeferredChoice query = batch.createChoice(position, proposal, Choice.ABSTAIN);
     boolean hasChoice = replica.hasChoice().test(query);
     Choice known = hasChoice ? replica.getKnownChoice().apply(query) : Choice.BLANK;
-    DecidedProposals.Decision decision = decidedProposals.find(proposal.id()).orElse(null);
-    if (decision == null || !decision.openingHash().equals(batch.openingHash)) {
+    // The archive ends at the latest head, and the state that closed the batch can be ahead of it.
+    DecidedProposals.Decision decision =
+        decidedProposals
+            .find(proposal.id())
+            .orElseThrow(
+                () ->
+                    new HistoryUnavailableException(
+                        "no head covers the outcome of proposal " + proposal.id()));
+    if (!decision.openingHash().equals(batch.openingHash)) {
       return false;
     }
     if (known != Choice.BLANK && decision.canRecordChoice(known)) {

@@ -385,6 +385,9 @@ final class WebhookDispatcher {
         call.request.questions().stream().filter(WebhookQuestion::isAwaitingAnswer).toList();
     boolean isUnreachable =
         cause instanceof ConnectException || cause instanceof UnknownHostException;
+    if (!isUnreachable) {
+      pending.onResponseLost(questions);
+    }
     if (call.kind != Kind.RETRY || call.request.questions().size() > 1 || isUnreachable) {
       outageSignMs = nowMs;
     }

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -108,6 +109,21 @@ class JournalBatchesTest {
     assertEquals(List.of(Choice.YES, Choice.ABSTAIN, Choice.BLANK), listBallots());
   }
 
+  /** The archive ends at the latest head, which a replayed state can be ahead of. */
+  @Test
+  void aClosedBatchWaitsUntilTheArchiveShowsItsOutcomes() throws IOException {
+    var _ = passBatch(TestNetwork.parseChoices("y-y"));
+    closeBatches();
+    var decisions = Map.copyOf(fixture.decisions);
+    fixture.decisions.clear();
+    fixture.restart();
+    fixture.reload(ABSTAIN_POLICY);
+    fixture.decisions.putAll(decisions);
+    fixture.advanceTime(6_000);
+
+    assertEquals(List.of(Choice.YES, Choice.ABSTAIN, Choice.BLANK), listBallots());
+  }
+
   @Test
   void aStartReadsNoDecisionOnWhichTheEpochHoldsItsBallot() throws IOException {
     PackedBatch batch = passBatch(TestNetwork.parseChoices("yyy"));
@@ -135,6 +151,35 @@ class JournalBatchesTest {
     fixture.advanceTime(6_000);
 
     assertEquals(List.of(Choice.YES, Choice.ABSTAIN, Choice.BLANK), listBallots());
+  }
+
+  /** The replica signs the yes again, but the batch closes before a block takes that set. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUnrecordedYesOfAnEarlierEpochIsCastIfItsBatchClosesAfterTheReplay(boolean restartsAgain)
+      throws IOException {
+    ChoiceVector signed = TestNetwork.parseChoices("y-y");
+    PackedBatch batch = passBatch(signed);
+    fixture.chain.approveProposals(
+        fixture.chain.createProposal(ProposalType.WEIGHT_CHANGE, TestNetwork.getNodeId(0), "11"));
+    fixture.chain.commitEmptyBlock();
+    fixture.restartEngine();
+    var state = fixture.chain.getState();
+    var _ =
+        fixture.engine.decide(state.findBatch(batch.openingHash()).orElseThrow(), signed, state);
+    fixture.reload(ABSTAIN_POLICY);
+    fixture.advanceTime(6_000);
+    assertEquals(List.of(Choice.BLANK, Choice.ABSTAIN, Choice.BLANK), listBallots());
+
+    closeBatches();
+    if (restartsAgain) {
+      journal.removeLast(); // The closed batch's sheet has been released.
+      fixture.restartEngine();
+    }
+    fixture.advanceTime(6_000);
+    assertEquals(Choice.YES, fixture.getBallot(proposals.getFirst()));
+    assertEquals(Choice.BLANK, fixture.getBallot(proposals.getLast()));
+    assertEquals(0, new QuestionFile(directory).getRows().size());
   }
 
   @ParameterizedTest

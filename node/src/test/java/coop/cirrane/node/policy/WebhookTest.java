@@ -418,6 +418,41 @@ class WebhookTest {
     assertEquals(expected, fixture.getBallot(proposal));
   }
 
+  /** The lost response can have held {@code later} for the first change. */
+  @ParameterizedTest
+  @CsvSource({"yes, no, NO", "yes, yes, YES", "no, yes, NO"})
+  void aFailedRepeatRevokesOnlyAKeptYes(String firstVote, String lastVote, Choice expected)
+      throws Exception {
+    SignedProposal proposal = fixture.commitProposal(change("a", 0), change("b", 0));
+    Request request = takeRequest();
+    List<String> ids = request.listIds();
+    respond(request, 200, Map.of(ids.get(0), firstVote, ids.get(1), "later"));
+    Request poll = takePoll();
+    fixture.advanceTime(5_000);
+    respond(takeRequest(), 504, Map.of());
+    fixture.advanceTime(1_000);
+    respond(takeRequest(), 200, Map.of(ids.get(1), "yes"));
+    respond(poll, 200, Map.of(ids.get(0), lastVote));
+    assertEquals(expected, fixture.getBallot(proposal));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"yes, YES", "no, NO"})
+  void aReloadedPolicyAsksAgainAboutAnAnsweredChange(String vote, Choice expected)
+      throws Exception {
+    SignedProposal proposal = fixture.commitProposal(change("a", 0), change("b", 0));
+    Request request = takeRequest();
+    List<String> ids = request.listIds();
+    respond(request, 200, Map.of(ids.get(0), vote, ids.get(1), "later"));
+    takePoll();
+    fixture.reload(createPolicy("timeout_ms: 59000"));
+    Request repeated = takeRequest();
+    assertEquals(ids, repeated.listIds());
+    respond(repeated, 200, Map.of(ids.get(0), vote, ids.get(1), "yes"));
+    fixture.runUntil(() -> fixture.getBallot(proposal) != Choice.BLANK);
+    assertEquals(expected, fixture.getBallot(proposal));
+  }
+
   /** A webhook without a cache would answer {@code later} again, and revoke its other yes. */
   @Test
   void aRevokedYesIsAwaitedWithoutAnEarlyRepeat() throws Exception {
