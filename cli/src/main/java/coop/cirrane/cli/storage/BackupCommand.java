@@ -11,6 +11,7 @@ import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.receipt.VerificationException;
 import coop.cirrane.node.audit.ArchiveWriter;
 import coop.cirrane.node.storage.LedgerStorage;
+import coop.cirrane.node.storage.segment.PageCopyFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,6 +57,7 @@ public final class BackupCommand implements Callable<Integer> {
       writer.copyFrom(dataDirectory);
       VerificationException.check(
           writer.getNextHeight() > 1, "%s holds no final block", dataDirectory);
+      PageCopyFiles.checkSyncedEnd(dataDirectory.resolve(LedgerStorage.SEGMENTS_DIRECTORY));
       result
           .put("block_count", writer.getNextHeight() - 1)
           .put("copied_block_count", writer.getNextHeight() - firstHeight);

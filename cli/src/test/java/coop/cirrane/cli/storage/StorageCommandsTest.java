@@ -14,6 +14,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.cli.CommandResult;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.receipt.Receipt;
+import coop.cirrane.node.disk.LastPage;
 import coop.cirrane.node.storage.LedgerStorage;
 import coop.cirrane.node.storage.TestFiles;
 import coop.cirrane.node.storage.segment.SegmentLog;
@@ -64,6 +65,24 @@ class StorageCommandsTest {
                 .toArray());
     assertEquals(expectedExitCode, result.exitCode(), result.toString());
     return Json.parse(result.stdout(), JsonNode.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupReportsALostEndOfTheNewestFile(boolean isDeleted) throws IOException {
+    Path newestFile = segments.getLast();
+    byte[] bytes = Files.readAllBytes(newestFile);
+    LastPage.readPage(newestFile, bytes.length)
+        .writeCopy(LastPage.FILE_NAME + (isDeleted ? "" : "-2"));
+    if (isDeleted) {
+      Files.delete(newestFile);
+    } else {
+      Files.write(newestFile, Arrays.copyOf(bytes, 100));
+    }
+    Path backup = directory.resolve("backup");
+    runCommand(1, "backup", "--data-dir", data, "--output", backup);
+    Files.write(newestFile, bytes);
+    runCommand(0, "backup", "--data-dir", data, "--output", backup);
   }
 
   @Test
