@@ -15,6 +15,8 @@
 ## Open: the forecast of a row
 
 The dry run applies rows in file order. `propose` orders only the rows of one key, so it sends both removals at once, and the ledger can supersede one that the dry run called `valid`.
+The dry run also keeps the node's verdict on each key's first row alone. An independent model-run test of the commands added a fifth node and removed another in one file:
+the removal was `would_be_superseded`, and then passed.
 Sending governance rows one at a time was not built: each would wait for the manual votes on its predecessor. Propose such rows in separate runs.
 
-**Test.** `GovernanceCommandsTest.knownIssueADryRunAssumesTheFileOrderOfDifferentKeys`.
+**Test.** `GovernanceCommandsTest.knownIssueADryRunAssumesTheFileOrderOfDifferentKeys` and `knownIssueADryRunIgnoresAnEarlierRowThatMakesABanValid`.

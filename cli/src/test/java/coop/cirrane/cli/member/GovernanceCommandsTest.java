@@ -410,6 +410,17 @@ class GovernanceCommandsTest {
   }
 
   @Test
+  @Tag("known-issue")
+  void knownIssueADryRunIgnoresAnEarlierRowThatMakesABanValid() throws IOException {
+    String table = "type,key,value\nweight_change,node-2,26\nnode_ban,node-4,\"\"\"offline\"\"\"\n";
+    assertEquals(
+        List.of("valid", "would_be_superseded"),
+        listColumn(proposeFile(1, table, "--dry-run").get("rows"), "status"));
+    propose(0, "weight_change", "node-2", "26");
+    propose(0, "node_ban", "node-4", "\"offline\"");
+  }
+
+  @Test
   void countsTwoChangesOfOneNodeOnceForADominantMember() {
     Snapshot snapshot = TestNetwork.createNative(101, 100, 100, 100, 100).genesis().snapshot();
     String nodeId = snapshot.getNode(4).nodeId();

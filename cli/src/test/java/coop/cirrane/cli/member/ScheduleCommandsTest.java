@@ -121,6 +121,30 @@ class ScheduleCommandsTest {
   }
 
   @Test
+  @Tag("known-issue")
+  void knownIssueARepeatedSubmitWarnsOfAFalseCancellation() throws IOException {
+    Path table =
+        Files.writeString(
+            directory.resolve("repeated.csv"),
+            "type,key,value,effective\ntariff_parameter,repeated,0.24," + JULY + "\n");
+    Path signedFile = directory.resolve("repeated.jsonl");
+    CommandResult.runCommand(
+            "sign",
+            "--genesis=" + cluster.getGenesisFile(),
+            "--member-key=" + cluster.getMemberKeyFile(0),
+            "--file=" + table,
+            "--output=" + signedFile)
+        .assertExitCode(0);
+    for (boolean isRepeated : List.of(false, true)) {
+      CommandResult result = runOnline("submit", signedFile);
+      result.assertExitCode(0);
+      assertEquals(
+          isRepeated, result.stderr().contains("cancels the scheduled 0.24"), result.stderr());
+    }
+    assertEquals(List.of("scheduled"), listColumn(readHistory("repeated"), "status"));
+  }
+
+  @Test
   void submitsAndWarnsIfTheSchedulesTakeLongerThanTheTimeout() throws IOException {
     proposeRows(List.of("paged0,0.24," + JULY + ",")).assertExitCode(0);
     Path file =
