@@ -11,3 +11,4 @@ five small atomic proposals expired despite votes 6 to 20 s early.
 A draft with 250 ms failed with the fix too, and that cause was not traced.
 
 **Cost.** A plain proposal can wait for those of other batches that have up to 20 s left.
+That made proposals expire, so [another fix](expiry-behind-later-plain-deadlines.md) replaced this one.

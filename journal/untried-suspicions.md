@@ -4,7 +4,6 @@ Model-run tests and reviews of the fixes for 0.3.0 named these. A row that names
 
 | Area | Suspicion |
 | --- | --- |
-| Deadlines | With signers that take 250 ms, an atomic proposal [expired behind a plain backlog](staggered-backlog-starves-atomic.md) in the simulator. |
 | Withdrawals | Members share a node's 4,096 held withdrawals and its space at the leader, so one can make another get `overloaded`, or wait. |
 | Manual votes | A request on 1,000 large proposals took 5.5 s in one run, so one that is sent 5 s before their deadline can miss it. |
 | Blocks | A faulty or delayed ballot set can make one block expire 16 MiB of proposals, or 32 MiB with several signers. |

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All nodes vote at once on a plain proposal and on newer atomic ones, 5 s before one deadline. */
 class AtomicBacklogTest extends ClusterTest {
@@ -113,13 +115,16 @@ class AtomicBacklogTest extends ClusterTest {
             .count());
   }
 
-  @Test
-  void anExpiringProposalPrecedesThePlainBacklogOfItsBatch() {
+  @ParameterizedTest
+  @ValueSource(longs = {13_000, 3_600_000})
+  void anExpiringProposalPrecedesThePlainBacklogOfItsBatch(long extensionMs) {
     startCluster();
     long deadlineMs = cluster.getWallTimeMs() + 30_000;
     List<SignedProposal> expiring = new ArrayList<>();
     for (int index = 1; index <= 10_000; index++) {
-      client.submit(ProposalType.DISPATCH_RULE, Duration.ofHours(1));
+      client.submit(
+          ProposalType.DISPATCH_RULE,
+          Duration.ofMillis(deadlineMs + extensionMs - cluster.getWallTimeMs()));
       if (index % 250 == 0) {
         Duration lifetime = Duration.ofMillis(deadlineMs - cluster.getWallTimeMs());
         expiring.add(client.submit(ProposalType.DISPATCH_RULE, lifetime));
@@ -132,8 +137,9 @@ class AtomicBacklogTest extends ClusterTest {
         each -> assertTrue(getEntry(each).index() < 5_000, "index " + getEntry(each).index()));
   }
 
-  @Test
-  void staggeredPlainDeadlinesDoNotStarveAnAtomicProposal() {
+  @ParameterizedTest
+  @ValueSource(ints = {100, 250})
+  void staggeredPlainDeadlinesDoNotStarveAnAtomicProposal(int signerDelayMs) {
     startCluster();
     long deadlineMs = cluster.getWallTimeMs() + 200_000;
     SignedProposal atomic =
@@ -146,7 +152,7 @@ class AtomicBacklogTest extends ClusterTest {
       }
     }
     voteBeforeDeadline(deadlineMs - 4_000, 14_401);
-    cluster.getNodes().forEach(node -> node.setSignerDelayMs(100));
+    cluster.getNodes().forEach(node -> node.setSignerDelayMs(signerDelayMs));
     client.waitUntilSettled(TIMEOUT);
     assertEquals(Outcome.PASSED, getDecision(atomic).outcome());
   }

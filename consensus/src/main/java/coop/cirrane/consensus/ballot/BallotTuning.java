@@ -1,6 +1,7 @@
 package coop.cirrane.consensus.ballot;
 
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.SparseChoices;
@@ -29,6 +30,15 @@ final class BallotTuning {
    * {@link BallotLimits#MAX_EXTRA_WORK_PER_BLOCK} is for its other ballots.
    */
   static final int MAX_EXPIRING_WORK_PER_BLOCK = 6 * MAX_BACKLOG_BALLOTS_PER_BLOCK;
+
+  /**
+   * The extra work that precedes expiring plain batches in a set, so that they cannot starve it.
+   */
+  static final int EXPIRING_WORK_PER_TURN = MAX_BACKLOG_BALLOTS_PER_BLOCK / 2;
+
+  /** Two leaves take as much of a set as this many ballots, so splitting them saves no space. */
+  static final int MAX_UNSPLIT_BALLOT_COUNT =
+      2 * MAX_BACKLOG_BALLOTS_PER_BLOCK / BallotSet.MAX_LEAF_COUNT;
 
   /** Twice the margin with which a ballot must count. */
   private static final long EXPIRY_HORIZON_MS = 10_000;
@@ -86,11 +96,6 @@ final class BallotTuning {
   /** Returns whether a batch's ballots can miss its first deadline if they wait in a backlog. */
   static boolean isExpiring(long firstDeadlineMs, long nextBlockTimeMs) {
     return firstDeadlineMs <= nextBlockTimeMs + EXPIRY_HORIZON_MS;
-  }
-
-  /** A batch that postpones only such deadlines stops expiring for a whole horizon. */
-  static boolean isDistant(long deadlineMs, long nextBlockTimeMs) {
-    return !isExpiring(deadlineMs, nextBlockTimeMs + EXPIRY_HORIZON_MS);
   }
 
   /** Returns the sum of {@link Batch#getExtraWork} over the ballots of {@code choices}. */

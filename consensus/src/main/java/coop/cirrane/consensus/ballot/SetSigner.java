@@ -67,6 +67,9 @@ final class SetSigner {
   /** Whether the last set had no space for all choices. A backlog gains nothing from waiting. */
   private boolean hasBacklog;
 
+  /** Whether the last set held a plain batch. Expiring extra work then starts the next one. */
+  private boolean isCostlyTurn;
+
   /** The recent time from executing a block to committing it, capped at the view timeout. */
   private double finalityDelayMs;
 
@@ -135,11 +138,14 @@ final class SetSigner {
   }
 
   /** New batches go first. In a backlog the order is: expiring, urgent, plain, other. */
-  private OwnBatch selectNextBatch(LedgerState tip) {
+  private OwnBatch selectNextBatch(LedgerState tip, boolean prefersCostly) {
     OwnBatch next = unsignedBatches.first();
     long blockTimeMs = context.replica.getBlockTimeMs(tip);
     if (BallotTuning.isCostlyBacklog(next.header, blockTimeMs)) {
-      for (NavigableSet<OwnBatch> queue : List.of(plainByDeadline, costlyByDeadline)) {
+      for (NavigableSet<OwnBatch> queue :
+          prefersCostly
+              ? List.of(costlyByDeadline, plainByDeadline)
+              : List.of(plainByDeadline, costlyByDeadline)) {
         if (!queue.isEmpty()
             && BallotTuning.isExpiring(queue.first().firstDeadlineMs, blockTimeMs)) {
           return queue.first();
@@ -313,7 +319,8 @@ final class SetSigner {
     while (!unsignedBatches.isEmpty()
         && choicesByBatch.size() < maxLeafCount
         && backlogBallotCount < BallotTuning.MAX_BACKLOG_BALLOTS_PER_BLOCK) {
-      OwnBatch own = selectNextBatch(tip);
+      OwnBatch own =
+          selectNextBatch(tip, isCostlyTurn && extraWork < BallotTuning.EXPIRING_WORK_PER_TURN);
       if (choicesByBatch.containsKey(own)) {
         break; // The next set takes its postponed choices.
       }
@@ -354,6 +361,8 @@ final class SetSigner {
       }
     }
     hasBacklog = !unsignedBatches.isEmpty();
+    isCostlyTurn =
+        hasBacklog && choicesByBatch.keySet().stream().anyMatch(own -> !own.hasExtraWork);
     return choicesByBatch;
   }
 
@@ -365,25 +374,27 @@ final class SetSigner {
       return ChoiceVector.createBlank(own.chosen.size());
     }
     ChoiceVector unsigned = own.chosen.subtract(own.signed);
+    boolean postponesPlain =
+        BallotTuning.isCostlyBacklog(own.header, blockTimeMs)
+            && unsigned.countBallots() > BallotTuning.MAX_UNSPLIT_BALLOT_COUNT;
     return ChoiceVector.create(
         unsigned.size(),
         position ->
             unsigned.get(position) != Choice.BLANK
-                    && isPostponed(batch.get(), position, blockTimeMs)
+                    && isPostponed(batch.get(), position, blockTimeMs, postponesPlain)
                 ? unsigned.get(position)
                 : Choice.BLANK);
   }
 
-  private static boolean isPostponed(Batch batch, int position, long blockTimeMs) {
+  private static boolean isPostponed(
+      Batch batch, int position, long blockTimeMs, boolean postponesPlain) {
     if (batch.isDecided(position)) {
       return false;
     }
     long deadlineMs = batch.getDeadlineMs(position);
     return deadlineMs < blockTimeMs
-        || (batch.getExtraWork(position) > 0
-            ? !BallotTuning.isExpiring(deadlineMs, blockTimeMs)
-            : BallotTuning.isCostlyBacklog(batch.openingHeader(), blockTimeMs)
-                && BallotTuning.isDistant(deadlineMs, blockTimeMs));
+        || ((batch.getExtraWork(position) > 0 || postponesPlain)
+            && !BallotTuning.isExpiring(deadlineMs, blockTimeMs));
   }
 
   /** Puts the ballots of {@code set} that no final block holds into a later set. */
