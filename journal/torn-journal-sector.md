@@ -13,7 +13,8 @@ two files is torn, and a start redoes the append. The journal's encoding is unch
 
 | State at a start | Result |
 | --- | --- |
-| The copy is missing, unreadable, cleared or torn | The journal is read alone, as before. |
+| The copy is missing, cleared or torn | The journal is read alone, as before. |
+| The copy is unreadable | An intact journal is read alone. A damaged one [stops the start](read-error-drops-records.md). |
 | The journal is missing, has another size, or differs before or after the copied pages | The copy is not used. |
 | A copied page holds lines that the copy lacks, also with a few flipped bits | The copy is stale or foreign, and is not used. |
 | The journal is an older state, and lacks only the copied pages | It gets all later records. |
