@@ -7,6 +7,7 @@ import com.google.common.primitives.Bytes;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.cli.CommandResult;
 import coop.cirrane.cli.weights.WeightTable;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.receipt.Receipt;
@@ -84,10 +85,10 @@ class DamagedDiskTest {
     return (Entry.Decision) Json.readFile(receiptFile, Receipt.class).entry().content();
   }
 
-  private static void damageBlock(NodeConfig config, Entry.Decision decision) throws IOException {
+  /** Damages the first block that holds {@code digest}. */
+  private static void damageBlock(NodeConfig config, Digest digest) throws IOException {
     Path segment = TestFiles.listSegments(config.dataDirectory()).getFirst();
-    TestFiles.flipBit(
-        segment, Bytes.indexOf(Files.readAllBytes(segment), decision.ballotsHash().toBytes()));
+    TestFiles.flipBit(segment, Bytes.indexOf(Files.readAllBytes(segment), digest.toBytes()));
   }
 
   private static void awaitReceipts(Devnet devnet, Entry.Decision decision) throws IOException {
@@ -117,7 +118,7 @@ class DamagedDiskTest {
     nodes.forEach(CirraneNode::close);
     nodes.clear();
     for (NodeConfig config : configs) {
-      damageBlock(config, nodes.size() < 2 ? first : last);
+      damageBlock(config, nodes.size() < 2 ? first.proposalId() : last.proposalId());
       LedgerStorage.deleteDirectory(config.dataDirectory().resolve(LedgerStorage.INDEX_DIRECTORY));
       // On a longer ledger, consensus has overwritten its copies of these blocks.
       LedgerStorage.deleteDirectory(config.dataDirectory().resolve("blocks"));
@@ -138,7 +139,7 @@ class DamagedDiskTest {
 
     NodeConfig config = nodes.getFirst().getConfig();
     nodes.getFirst().close();
-    damageBlock(config, decision);
+    damageBlock(config, decision.ballotsHash());
     assertExitCode(1, "audit", "--data-dir", config.dataDirectory(), "--genesis", genesis);
     nodes.set(0, CirraneNode.start(config));
 
