@@ -12,4 +12,5 @@
 
 **Cost.** One small read.
 
-**Limit.** A directory without that copy, such as one of an earlier release, cannot be told from that of a node which is behind.
+**Still open.** An independent model-run test of the fix showed that it covers only running and killed nodes. A clean stop deletes the copy, so the first case still fails
+(`knownIssueABackupAfterACleanStopOmitsALostNewestFile`). The fix's test had written the copy by hand. Keeping the copy would change the recovery at a start, and was not tried.

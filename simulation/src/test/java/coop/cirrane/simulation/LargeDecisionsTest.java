@@ -13,6 +13,7 @@ import coop.cirrane.core.proposal.SignedProposal;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,12 +42,19 @@ class LargeDecisionsTest extends ClusterTest {
   }
 
   private void assertMaxEntriesPerBlock(int maxCount) {
+    long count = getMaxEntriesPerBlock();
+    assertTrue(count <= maxCount, "a block has " + count + " entries");
+  }
+
+  private long getMaxEntriesPerBlock() {
+    long maxCount = 0;
     long previousSize = 0;
     for (Block block : cluster.getInvariants().getBlocks()) {
       long count = block.header().ledgerSize() - previousSize;
-      assertTrue(count <= maxCount, "a block has " + count + " entries");
+      maxCount = Math.max(maxCount, count);
       previousSize += count;
     }
+    return maxCount;
   }
 
   @Test
@@ -79,5 +87,20 @@ class LargeDecisionsTest extends ClusterTest {
 
     client.getProposals().forEach(proposal -> assertOutcome(Outcome.EXPIRED, proposal));
     assertMaxEntriesPerBlock(2 * 19);
+  }
+
+  @Test
+  @Tag("known-issue")
+  void knownIssueADelayedSetExpiresManyBatchesInOneBlock() {
+    long deadlineMs = openBacklog();
+    cluster.advanceTime(Duration.ofMillis(deadlineMs - 1_200 - cluster.getWallTimeMs()));
+    cluster.getNodes().forEach(node -> node.setSignerDelayMs(110));
+    choice = Choice.YES;
+    getFollowers().getFirst().setSignerDelayMs(1_300);
+    getFollowers().getFirst().reevaluateBallots();
+
+    client.getProposals().forEach(proposal -> assertOutcome(Outcome.EXPIRED, proposal));
+    assertTrue(
+        getMaxEntriesPerBlock() > 2 * 19, "fixed: expect at most 38 entries, and rename this test");
   }
 }

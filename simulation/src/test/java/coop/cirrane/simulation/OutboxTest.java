@@ -15,16 +15,19 @@ import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.crypto.Ed25519Signer;
+import coop.cirrane.ledger.Rejection;
 import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.cluster.SimulatedKeys;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A node holds withdrawals or evidence that have reached no leader. */
@@ -118,6 +121,30 @@ class OutboxTest extends ClusterTest {
             .findFirst()
             .orElseThrow();
     assertTrue(firstResend.stream().anyMatch(each -> each.proposalId().equals(proposal.id())));
+  }
+
+  @Test
+  @Tag("known-issue")
+  void knownIssueOneMembersWithdrawalsFillANode() {
+    List<SignedProposal> backlog = new ArrayList<>();
+    for (int count = 0; count < 5; count++) {
+      backlog.addAll(openProposals(0, 819));
+    }
+    List<SignedProposal> others = openProposals(1, 2);
+    List<Optional<Rejection.Code>> codes = new ArrayList<>();
+    holder.execute(
+        replica -> {
+          backlog.forEach(each -> replica.submitWithdrawal(client.signWithdrawal(each)));
+          for (SignedProposal other : others) {
+            codes.add(replica.submitWithdrawal(client.signWithdrawal(other)).map(Rejection::code));
+          }
+        });
+    cluster.runUntil("the node has answered", TIMEOUT, () -> !codes.isEmpty());
+
+    assertEquals(
+        List.of(Optional.empty(), Optional.of(Rejection.Code.OVERLOADED)),
+        codes,
+        "fixed: expect no refusal, and rename this test");
   }
 
   private List<SignedProposal> openProposals(int memberIndex, int count) {

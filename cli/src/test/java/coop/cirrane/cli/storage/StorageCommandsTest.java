@@ -85,6 +85,17 @@ class StorageCommandsTest {
     runCommand(0, "backup", "--data-dir", data, "--output", backup);
   }
 
+  /** Like the directory of a node that stopped cleanly, the fixture has no page copy. */
+  @Test
+  void knownIssueABackupAfterACleanStopOmitsALostNewestFile() throws IOException {
+    JsonNode whole =
+        runCommand(0, "backup", "--data-dir", data, "--output", directory.resolve("a"));
+    Files.delete(segments.getLast());
+    JsonNode prefix =
+        runCommand(0, "backup", "--data-dir", data, "--output", directory.resolve("b"));
+    assertTrue(prefix.get("block_count").asLong() < whole.get("block_count").asLong());
+  }
+
   @Test
   void extractsProofsFromABackupWithoutChangingIt() throws IOException {
     Path backup = directory.resolve("backup");

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,18 +88,7 @@ class DecidedProposalsTest {
       throws IOException {
     TestNetwork network = TestNetwork.createModelled(30, 30, 30, 30, 5);
     String nodeId = TestNetwork.getNodeId(4);
-    NodeInfo keys = network.createNode(keySeed, TestNetwork.getMemberId(memberIndex), 5, "east");
-    var holder =
-        new NodeInfo(
-            nodeId,
-            keys.memberId(),
-            keys.weight(),
-            keys.region(),
-            keys.address(),
-            keys.blsKey(),
-            keys.proofOfPossession(),
-            keys.ed25519Key(),
-            keys.tlsKeyHash());
+    NodeInfo holder = createHolder(network, nodeId, keySeed, memberIndex);
     SignedProposal proposal;
     try (LedgerStorage storage = openStorage(directory, network)) {
       TestChain chain = new TestChain(network, storage.getStore());
@@ -131,6 +121,51 @@ class DecidedProposalsTest {
               .orElseThrow();
       assertEquals(expectsRecordable, decision.canRecordBallot());
       assertEquals(expectedEarlierChoice, decision.earlierChoice());
+    }
+  }
+
+  private static NodeInfo createHolder(
+      TestNetwork network, String nodeId, String keySeed, int memberIndex) {
+    NodeInfo keys = network.createNode(keySeed, TestNetwork.getMemberId(memberIndex), 5, "east");
+    return new NodeInfo(
+        nodeId,
+        keys.memberId(),
+        keys.weight(),
+        keys.region(),
+        keys.address(),
+        keys.blsKey(),
+        keys.proofOfPossession(),
+        keys.ed25519Key(),
+        keys.tlsKeyHash());
+  }
+
+  @Test
+  @Tag("known-issue")
+  void knownIssueASuccessorWithinOneBoundaryInheritsAChoice(@TempDir Path directory)
+      throws IOException {
+    TestNetwork network = TestNetwork.createModelled(30, 30, 30, 30, 5);
+    String nodeId = TestNetwork.getNodeId(4);
+    NodeInfo successor = createHolder(network, nodeId, "successor", 4);
+    SignedProposal proposal;
+    try (LedgerStorage storage = openStorage(directory, network)) {
+      TestChain chain = new TestChain(network, storage.getStore());
+      proposal = chain.createProposal(ProposalType.DISPATCH_RULE, "key", "1");
+      Digest batch = chain.openBatch(proposal);
+      chain.vote(batch, "y", 4);
+      chain.approveProposals(
+          chain.createProposal(ProposalType.NODE_BAN, nodeId, "\"transfer\""),
+          chain.createProposal(
+              ProposalType.MEMBERSHIP_CHANGE, nodeId, TestNetwork.formatNodeAddition(successor)));
+      chain.commitEmptyBlock();
+      assertEquals(successor, chain.getState().epoch().snapshot().getNode(4));
+      chain.vote(batch, "y", 0, 1, 2, 3);
+    }
+    try (LedgerStorage storage = openStorage(directory, network)) {
+      var decided = DecidedProposals.create(storage.getArchive(), nodeId, successor.ed25519Key());
+      assertEquals(
+          Choice.YES,
+          decided.find(proposal.id()).orElseThrow().earlierChoice(),
+          "fixed: expect BLANK, and rename this test");
     }
   }
 

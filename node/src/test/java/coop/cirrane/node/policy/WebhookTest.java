@@ -453,6 +453,22 @@ class WebhookTest {
     assertEquals(expected, fixture.getBallot(proposal));
   }
 
+  /** The lost response can have held {@code later} for the first change. */
+  @Test
+  void knownIssueAKeptYesSurvivesTheCloseOfAReusedConnection() throws Exception {
+    SignedProposal proposal = fixture.commitProposal(change("a", 0), change("b", 0));
+    Request request = takeRequest();
+    List<String> ids = request.listIds();
+    respond(request, 200, Map.of(ids.get(0), "yes", ids.get(1), "later"));
+    takePoll();
+    fixture.commitProposal(change("c", 0));
+    answerAll(takeRequest(), "yes"); // Leaves an idle connection for the repeat.
+    fixture.advanceTime(5_000);
+    takeRequest().exchange().close();
+    respond(takeRequest(), 200, Map.of(ids.get(1), "yes"));
+    assertEquals(Choice.YES, fixture.getBallot(proposal), "once this bug is fixed, expect BLANK");
+  }
+
   /** A webhook without a cache would answer {@code later} again, and revoke its other yes. */
   @Test
   void aRevokedYesIsAwaitedWithoutAnEarlyRepeat() throws Exception {

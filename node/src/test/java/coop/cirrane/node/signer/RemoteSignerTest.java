@@ -1,5 +1,6 @@
 package coop.cirrane.node.signer;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertIterableEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -18,6 +19,7 @@ import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.node.TestSupport;
 import coop.cirrane.node.config.RemoteSignerConfig;
 import coop.cirrane.node.config.TlsKey;
+import coop.cirrane.node.disk.DataDirectory;
 import coop.cirrane.node.disk.LargeJournalTest;
 import coop.cirrane.node.runtime.Resources;
 import java.io.IOException;
@@ -33,6 +35,7 @@ import java.util.Random;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -163,6 +166,26 @@ class RemoteSignerTest {
     fixture.ledgerId = new Digest(3, 3, 3, 3);
     String message = assertThrows(IllegalArgumentException.class, fixture::connect).getMessage();
     assertTrue(message.contains("another ledger"), message);
+  }
+
+  /** A signer's directory of 0.2.0 has a journal and no ledger ID. */
+  @Test
+  @Tag("known-issue")
+  void knownIssueAJournalWithoutALedgerIdServesAnotherLedger() throws IOException {
+    RemoteSigner signer = fixture.connect();
+    assertTrue(sign(signer, 1).bls().isPresent());
+    signer.close();
+    server.close();
+    try (var dataDirectory = DataDirectory.lock(fixture.getJournalFile().resolveSibling("."))) {
+      Files.delete(dataDirectory.getLedgerIdFile());
+    }
+    fixture.startServer();
+
+    fixture.ledgerId = new Digest(3, 3, 3, 3);
+    RemoteSigner other =
+        assertDoesNotThrow(
+            () -> fixture.connect(), "fixed: expect the refusal, and rename this test");
+    assertEquals(2, other.getRecords().size());
   }
 
   @Test

@@ -1,0 +1,9 @@
+# A delayed ballot set makes one block expire many proposals
+
+**Found by** a model-run review, and shown in simulation.
+
+**Symptom and cause.** A block expires the overdue batches that its ballot sets name. By reading, that can be 16 MiB of proposals, or 32 MiB with several signers.
+
+**Still open.** No fix has been tried.
+
+**Test.** `LargeDecisionsTest.knownIssueADelayedSetExpiresManyBatchesInOneBlock`.
