@@ -49,3 +49,13 @@ At 3,000 per second the fixes cost about 2 ms and 14% more processor time, both 
 Every receipt verified up to 12,000 per second. The two higher rates overload both commits: up to 7% and 19% of the requests got no receipt within the timeout.
 
 600 nodes were not measured, and neither was a disk with slower syncs, where the second sync costs more.
+
+A last series compared `2ccc73b2` with `dbe599dc`, in which a vote waits for two syncs of the block log (3,000 per second, `--duration 20s --warmup 20s`, three alternating runs each).
+
+| Figure | `2ccc73b2` | `dbe599dc` |
+| --- | --- | --- |
+| p50, ms | 63.6 (62.7 to 64.0) | 71.3 (66.8 to 76.9) |
+| p99, ms | 81.2 (79.8 to 81.8) | 92.8 (87.6 to 98.8) |
+| Cores of the median node | 0.70 (0.69 to 0.71) | 0.90 (0.78 to 0.95) |
+
+Every receipt verified. All fixes together cost about 12 ms at p99 and 28% more processor time. The highest rate was not measured again.

@@ -8,6 +8,6 @@
 
 **Fix.** A failed request revokes the kept yes answers of its items, unless the node could not connect.
 
-**Test.** `WebhookTest.aFailedRepeatRevokesOnlyAKeptYes`, seen failing without the fix.
+**Test.** `WebhookTest.aFailedRepeatRevokesOnlyAKeptYes`, seen failing without the fix. In one rerun with real processes the proposal was rejected.
 
 **Cost.** A webhook that omits what it has answered, against the manual, leaves such a proposal without a ballot.

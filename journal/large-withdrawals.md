@@ -21,5 +21,6 @@ although its block expires all that is due in the batch.
 
 **Cost.** A large withdrawal can wait for several blocks, and its proposal can pass meanwhile.
 
-**Not run.** By the code, a faulty signer's set, or one that a stall delays across the deadline, can still make one block expire 16 MiB.
+**Still open.** `knownIssueADelayedSetExpiresManyBatchesInOneBlock` shows that a delayed set exceeds the limit. No fix was tried.
+By the code, a faulty signer's set, or one that a stall delays across the deadline, can still make one block expire 16 MiB.
 Several signers on different batches can reach the block's limit of 32 MiB.

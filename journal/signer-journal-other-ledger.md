@@ -12,4 +12,4 @@ All nodes were ready, and nothing committed.
 **Real processes**, one run each. The case and its control pass.
 
 **Cost.** One more message per connection in version 4 of the signer protocol. A journal of an earlier release is bound at its first use,
-so a wrong one of that release is not noticed.
+so a wrong one of that release is not noticed (`knownIssueAJournalWithoutALedgerIdServesAnotherLedger`).

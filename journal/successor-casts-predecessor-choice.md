@@ -7,7 +7,7 @@ against its own policy. A regression of [the search for earlier ballots](image-c
 that readers ignore, because the deciding epoch had the ID under another member.
 
 **Fix.** `NodeLineage` starts from an epoch with this node's key. It goes back through key rotations and through readmissions with the same key, and through nothing else.
-A replacement by the same member within one boundary [cannot be told from a rotation](reused-id-late-vote.md).
+A replacement by the same member within one boundary [cannot be told from a rotation](reused-id-late-vote.md), and stays open (`knownIssueASuccessorWithinOneBoundaryInheritsAChoice`).
 
 **Test.** Seen failing without the fix: the four successor cases of `DecidedProposalsTest.onlyTheSameNodeIsBoundByAnEarlierBallot`. One rerun with real processes passed.
 

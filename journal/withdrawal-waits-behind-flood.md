@@ -13,5 +13,6 @@ withdrawn, within 0.6 to 3.7 s.
 
 **Cost.** A resend passes over all held withdrawals, at most 4,096.
 
-**Not run.** By the code, members still share a node's 4,096 withdrawals, beyond which it answers `overloaded`. A leader's pool of 1,024 reserves space per node, not per member,
+**Still open.** Members share a node's 4,096 withdrawals, beyond which it answers `overloaded` (`OutboxTest.knownIssueOneMembersWithdrawalsFillANode`).
+An independent model-run test saw that once, for 83 of 100 withdrawals. No fix was tried. By the code, a leader's pool of 1,024 reserves space per node, not per member,
 so a resend that meets a full pool can wait for the next one.
