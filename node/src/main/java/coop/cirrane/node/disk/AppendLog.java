@@ -1,0 +1,185 @@
+package coop.cirrane.node.disk;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static coop.cirrane.node.disk.PageReader.PAGE_BYTES;
+
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Encodable;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a durable log of records, which {@link AppendLogReader} reads. An append is atomic, takes
+ * one sync, and starts at a page boundary, so it never rewrites a synced page. Its parity page
+ * repairs any one of its pages. It occupies at least two pages. See {@link LogPage} for the format
+ * and journal/append-log.md for the reasons.
+ *
+ * <p>No instance continues a file of an earlier process. A start reads the records and passes those
+ * that it keeps to {@link #create}. That drops a torn tail, leaves bad sectors behind, and syncs
+ * records that only the page cache held. One thread owns an instance, and must not be interrupted.
+ */
+public final class AppendLog implements Closeable {
+  /** Bounds the records of one append, with 4 bytes for each. */
+  public static final int MAX_APPEND_BYTES = 1 << 30;
+
+  /** Also the size of the appends of {@link #create}, and of the zeros that extend a file. */
+  private static final int BUFFER_BYTES = 256 << 10;
+
+  private static final ScratchWriter PAYLOAD_BUFFER = new ScratchWriter();
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private final Path file;
+  private final FileChannel channel;
+  private final long salt = RANDOM.nextLong();
+  private ByteBuffer buffer = ByteBuffer.allocate(0);
+  private int pageCount;
+  private long fileSize;
+  private @Nullable IOException failure;
+
+  private AppendLog(Path file, FileChannel channel, long fileSize) {
+    this.file = file;
+    this.channel = channel;
+    this.fileSize = fileSize;
+  }
+
+  /**
+   * Atomically creates or replaces {@code file} with {@code records}, and opens it for appends. The
+   * iteration can read the file that it replaces.
+   */
+  public static AppendLog create(Path file, Iterable<? extends Encodable> records)
+      throws IOException {
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    Files.deleteIfExists(temporaryFile);
+    FileChannel channel =
+        FileChannel.open(temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+    try {
+      AppendLog log = new AppendLog(file, channel, 0);
+      log.writeInitialRecords(records);
+      channel.force(true);
+      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.syncParent(file);
+      return log;
+    } catch (IOException | RuntimeException e) {
+      try (channel) {
+        Files.deleteIfExists(temporaryFile);
+      }
+      throw e;
+    }
+  }
+
+  /**
+   * Starts an empty log in the space of an existing one, so that a sync needs no metadata write.
+   * Until the first append returns, a crash can leave any part of the old records.
+   */
+  public static AppendLog reuse(Path file) throws IOException {
+    long fileSize = Files.size(file);
+    return new AppendLog(file, FileChannel.open(file, StandardOpenOption.WRITE), fileSize);
+  }
+
+  /** Returns a record that consists of {@code bytes}. */
+  public static Encodable toRecord(byte[] bytes) {
+    return writer -> writer.writeFixed(bytes);
+  }
+
+  /** Returns the size of the appends. The file can be longer. */
+  public long getByteCount() {
+    return (long) pageCount * PAGE_BYTES;
+  }
+
+  /**
+   * Returns when {@code records} are durable. After a failure every call fails, because the kernel
+   * may have dropped the pages and would report success.
+   */
+  public void append(List<? extends Encodable> records) throws IOException {
+    if (failure != null) {
+      throw new IOException("an earlier append to " + file + " failed", failure);
+    }
+    ByteWriter payload = PAYLOAD_BUFFER.take();
+    records.forEach(record -> addRecord(payload, record));
+    try {
+      writePages(payload.asByteBuffer());
+      if (getByteCount() > fileSize && payload.size() < BUFFER_BYTES / 4) {
+        // The next appends overwrite these zeros, so their syncs need no metadata write.
+        DurableFiles.writeFully(channel, ByteBuffer.allocate(BUFFER_BYTES), getByteCount());
+        fileSize = getByteCount() + BUFFER_BYTES;
+      }
+      channel.force(false);
+    } catch (IOException e) {
+      failure = e;
+      throw new IOException("cannot append to " + file + ": " + e.getMessage(), e);
+    }
+  }
+
+  private void writeInitialRecords(Iterable<? extends Encodable> records) throws IOException {
+    ByteWriter payload = new ByteWriter();
+    for (Encodable record : records) {
+      addRecord(payload, record);
+      if (payload.size() >= BUFFER_BYTES) {
+        writePages(payload.asByteBuffer());
+        payload.clear();
+      }
+    }
+    if (payload.size() > 0) {
+      writePages(payload.asByteBuffer());
+    }
+    // Only the last append can pass for a torn one, so that one is empty.
+    writePages(ByteBuffer.allocate(0));
+    fileSize = getByteCount();
+  }
+
+  private static void addRecord(ByteWriter payload, Encodable record) {
+    int lengthOffset = payload.size();
+    payload.writeInt(0).write(record);
+    checkArgument(
+        payload.size() <= MAX_APPEND_BYTES,
+        "the records of an append must have at most %s bytes, got at least %s",
+        MAX_APPEND_BYTES,
+        payload.size());
+    payload.asByteBuffer().putInt(lengthOffset, payload.size() - lengthOffset - Integer.BYTES);
+  }
+
+  private void writePages(ByteBuffer payload) throws IOException {
+    LogPage header = new LogPage(salt, pageCount, payload.remaining());
+    int endPageIndex = Math.toIntExact(header.getEndPageIndex());
+    int capacity = (int) Math.min(BUFFER_BYTES, (long) (endPageIndex - pageCount) * PAGE_BYTES);
+    if (buffer.capacity() < capacity) {
+      buffer = ByteBuffer.allocate(capacity);
+    }
+    ByteBuffer parity = ByteBuffer.allocate(LogPage.BODY_BYTES);
+    while (pageCount < endPageIndex) {
+      long fileOffset = getByteCount();
+      buffer.clear();
+      for (; pageCount < endPageIndex && buffer.hasRemaining(); pageCount++) {
+        ByteBuffer page = buffer.slice(buffer.position(), PAGE_BYTES);
+        buffer.position(buffer.position() + PAGE_BYTES);
+        fillBody(LogPage.getBody(page), pageCount == endPageIndex - 1 ? parity : payload);
+        LogPage.addToParity(parity, LogPage.getBody(page));
+        header.writeHeader(page, pageCount);
+      }
+      DurableFiles.writeFully(channel, buffer.flip(), fileOffset);
+    }
+  }
+
+  /** Moves bytes from {@code source} to {@code body}, and fills the rest with zeros. */
+  private static void fillBody(ByteBuffer body, ByteBuffer source) {
+    int byteCount = Math.min(source.remaining(), LogPage.BODY_BYTES);
+    int offset = body.arrayOffset();
+    source.get(body.array(), offset, byteCount);
+    Arrays.fill(body.array(), offset + byteCount, offset + LogPage.BODY_BYTES, (byte) 0);
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+}
