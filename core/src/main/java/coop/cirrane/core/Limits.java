@@ -48,6 +48,14 @@ public final class Limits {
 
   private Limits() {}
 
+  /** Checks a number that counts up from 0, and that JSON must represent exactly. */
+  public static void checkCounter(String parameterName, long value) {
+    if (value < 0 || value > MAX_JSON_INTEGER) {
+      throw new IllegalArgumentException(
+          "%s must be in 0..%s, got %s".formatted(parameterName, MAX_JSON_INTEGER, value));
+    }
+  }
+
   /** Checks a node ID, member ID, region or type name. */
   public static void checkIdentifier(String parameterName, String value) {
     checkArgument(

@@ -38,6 +38,11 @@ final class EntryFormat {
           row.put("node_id", offense.nodeId())
               .put("offense_kind", Json.toName(offense.kind()))
               .put("offense_epoch", offense.offenseEpoch());
+      case Entry.Conflict conflict ->
+          row.put("node_id", conflict.nodeId())
+              .put("conflict_kind", Json.toName(conflict.kind()))
+              .put("conflict_epoch", conflict.conflictEpoch())
+              .put("cause", Json.toName(conflict.cause()));
       case Entry.EpochChange _ -> {}
     }
     return row;

@@ -30,6 +30,7 @@ public final class TailBlocks {
                 parent.ledgerRoot(),
                 parent.stateHash(),
                 parent.nextSnapshotHash(),
-                parent.computeChainHash()));
+                parent.computeChainHash(),
+                parent.extension()));
   }
 }

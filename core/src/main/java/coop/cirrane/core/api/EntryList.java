@@ -58,9 +58,7 @@ public record EntryList(
         Objects.equals(
                 proposalId,
                 content instanceof Entry.Decision decision ? decision.proposalId() : null)
-            && Objects.equals(
-                evidenceHash,
-                content instanceof Entry.Offense offense ? offense.evidenceHash() : null),
+            && Objects.equals(evidenceHash, item.entry().findEvidenceHash().orElse(null)),
         "entry %s does not name its proposal or evidence",
         item.entry().index());
     check(

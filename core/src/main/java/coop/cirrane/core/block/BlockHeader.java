@@ -8,16 +8,18 @@ import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Domain;
 import coop.cirrane.core.codec.Encodable;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.Views;
+import java.util.Optional;
 
 /**
  * A block's position in the chain and the result of executing it.
  *
  * <p>A boundary block has a non-zero {@code nextSnapshotHash}. Its descendants in the same epoch
  * are tail blocks: they have an empty body and batch, hold the boundary block's hash in {@code
- * boundaryHash}, and repeat its height, time, ledger size, ledger root, state hash and next
- * snapshot hash. The next epoch builds on the boundary block.
+ * boundaryHash}, and repeat its height, time, ledger size, ledger root, state hash, next snapshot
+ * hash and extension. The next epoch builds on the boundary block.
  *
  * @param height the number of blocks since genesis, tail blocks excluded; the first block has 1
  * @param parentView {@link Views#BASE_VIEW} for the first block of an epoch
@@ -25,6 +27,7 @@ import coop.cirrane.core.vote.Views;
  * @param batchRoot the Merkle root of the IDs of the proposals that this block opens
  * @param ledgerSize the number of entries after this block
  * @param stateHash the commitment that checkpoints are verified against
+ * @param extension present exactly if the epoch has rules version 4 or later
  */
 public record BlockHeader(
     long epoch,
@@ -42,8 +45,12 @@ public record BlockHeader(
     Digest ledgerRoot,
     Digest stateHash,
     Digest nextSnapshotHash,
-    Digest boundaryHash)
+    Digest boundaryHash,
+    Optional<HeaderExtension> extension)
     implements Encodable {
+  /** Starts a header with an extension. Any other starts with its epoch, which is not negative. */
+  private static final int EXTENSION_MARKER = 0x84;
+
   public BlockHeader {
     Views.checkView(view);
     checkArgument(
@@ -68,7 +75,70 @@ public record BlockHeader(
         batchSize);
   }
 
+  /** Creates a header of rules versions 1 to 3. */
+  public BlockHeader(
+      long epoch,
+      Digest snapshotHash,
+      long view,
+      long height,
+      long parentView,
+      Digest parentHash,
+      int leaderIndex,
+      long timestampMs,
+      Digest bodyHash,
+      int batchSize,
+      Digest batchRoot,
+      long ledgerSize,
+      Digest ledgerRoot,
+      Digest stateHash,
+      Digest nextSnapshotHash,
+      Digest boundaryHash) {
+    this(
+        epoch,
+        snapshotHash,
+        view,
+        height,
+        parentView,
+        parentHash,
+        leaderIndex,
+        timestampMs,
+        bodyHash,
+        batchSize,
+        batchRoot,
+        ledgerSize,
+        ledgerRoot,
+        stateHash,
+        nextSnapshotHash,
+        boundaryHash,
+        Optional.empty());
+  }
+
+  public BlockHeader withExtension(Optional<HeaderExtension> replacement) {
+    return new BlockHeader(
+        epoch,
+        snapshotHash,
+        view,
+        height,
+        parentView,
+        parentHash,
+        leaderIndex,
+        timestampMs,
+        bodyHash,
+        batchSize,
+        batchRoot,
+        ledgerSize,
+        ledgerRoot,
+        stateHash,
+        nextSnapshotHash,
+        boundaryHash,
+        replacement);
+  }
+
   public static BlockHeader read(ByteReader reader) {
+    boolean hasExtension = reader.peekByte() == EXTENSION_MARKER;
+    if (hasExtension) {
+      reader.skipFixed(1);
+    }
     return new BlockHeader(
         reader.readLong(),
         Digest.read(reader),
@@ -85,11 +155,15 @@ public record BlockHeader(
         Digest.read(reader),
         Digest.read(reader),
         Digest.read(reader),
-        Digest.read(reader));
+        Digest.read(reader),
+        hasExtension ? Optional.of(HeaderExtension.read(reader)) : Optional.empty());
   }
 
   @Override
   public void write(ByteWriter writer) {
+    if (extension.isPresent()) {
+      writer.writeByte(EXTENSION_MARKER);
+    }
     writer
         .writeLong(epoch)
         .write(snapshotHash)
@@ -107,6 +181,7 @@ public record BlockHeader(
         .write(stateHash)
         .write(nextSnapshotHash)
         .write(boundaryHash);
+    extension.ifPresent(writer::write);
   }
 
   public Digest computeHash() {
@@ -118,6 +193,16 @@ public record BlockHeader(
    */
   public Digest computeChainHash() {
     return isTail() ? boundaryHash : computeHash();
+  }
+
+  /** Returns whether this header has the form of {@code rulesVersion}. */
+  public boolean hasFormOf(int rulesVersion) {
+    return extension.isPresent() == (rulesVersion >= RulesVersion.FOURTH);
+  }
+
+  /** Returns the header log's leaf of the chain's block at this height. Requires the extension. */
+  public HeaderLogLeaf toLogLeaf() {
+    return new HeaderLogLeaf(extension.orElseThrow().firstProposalNumber(), computeChainHash());
   }
 
   /** Returns whether the two headers show by themselves that no chain holds both blocks. */

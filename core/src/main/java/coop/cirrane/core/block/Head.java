@@ -84,12 +84,14 @@ public record Head(BlockHeader header, NodeSet signers, BlsSignature signature)
             && header.ledgerSize() == block.ledgerSize()
             && header.ledgerRoot().equals(block.ledgerRoot())
             && header.stateHash().equals(block.stateHash())
-            && header.nextSnapshotHash().equals(block.nextSnapshotHash()));
+            && header.nextSnapshotHash().equals(block.nextSnapshotHash())
+            && header.extension().equals(block.extension()));
   }
 
   public boolean verify(SignatureScheme scheme, Epoch epoch) {
     return header.epoch() == epoch.number()
         && header.snapshotHash().equals(epoch.snapshot().hash())
+        && header.hasFormOf(epoch.rulesVersion())
         && toCertificate().verify(scheme, epoch);
   }
 }

@@ -32,6 +32,8 @@ public final class Genesis implements Encodable {
         "commit_quorum_percent must be absent or in 67..100, got %s",
         commitQuorumPercent);
     checkArgument(snapshot.epoch() == 0, "genesis epoch must be 0, got %s", snapshot.epoch());
+    checkArgument(
+        snapshot.voterTable().isDefault(), "each voter_number of a genesis must be the node index");
     this.name = name;
     this.commitQuorumPercent = commitQuorumPercent;
     if (snapshot.charter().isEmpty()) {

@@ -13,7 +13,13 @@ public final class RulesVersion {
    */
   public static final int THIRD = 3;
 
-  /** The highest version that this software implements. New ledgers start with it. */
+  /**
+   * Gives proposals and voters permanent numbers, so that a ballot is signed once, and extends the
+   * header with the header log and the value map. Nodes do not run it yet.
+   */
+  public static final int FOURTH = 4;
+
+  /** The highest version that this software's nodes run. New ledgers start with it. */
   public static final int LATEST = THIRD;
 
   /** The highest version that a snapshot can name. */

@@ -34,6 +34,9 @@ public final class Snapshot implements Encodable {
   /** Marks the byte that holds a later version than 1, whose encoding starts with the epoch. */
   private static final int VERSION_FLAG = 0x80;
 
+  /** Precedes a voter table other than the default one. A charter starts with a lower byte. */
+  private static final int VOTER_TABLE_MARKER = 0x7f;
+
   private final int rulesVersion;
   private final Optional<Charter> charter;
   private final long epoch;
@@ -41,6 +44,8 @@ public final class Snapshot implements Encodable {
   private final List<NodeInfo> nodes;
   private final Map<String, MemberInfo> membersById = new HashMap<>();
   private final Map<String, Integer> nodeIndexesById = new HashMap<>();
+  private final VoterTable voterTable;
+  private final Map<Integer, Integer> nodeIndexesByVoterNumber = new HashMap<>();
   private final int[] weights;
   private final BlsKeyTable blsKeys;
   private final long totalWeight;
@@ -51,12 +56,24 @@ public final class Snapshot implements Encodable {
     this(RulesVersion.LATEST, epoch, members, nodes, Optional.of(Charter.DEFAULT));
   }
 
+  /** Creates a snapshot in which each voter number is the node index. */
   public Snapshot(
       int rulesVersion,
       long epoch,
       Collection<MemberInfo> members,
       Collection<NodeInfo> nodes,
       Optional<Charter> charter) {
+    this(rulesVersion, epoch, members, nodes, charter, VoterTable.createDefault(nodes.size()));
+  }
+
+  /** {@code voterTable} follows the order of the node IDs, whatever the order of {@code nodes}. */
+  public Snapshot(
+      int rulesVersion,
+      long epoch,
+      Collection<MemberInfo> members,
+      Collection<NodeInfo> nodes,
+      Optional<Charter> charter,
+      VoterTable voterTable) {
     checkArgument(
         rulesVersion >= RulesVersion.FIRST && rulesVersion <= RulesVersion.MAX,
         "rules_version must be in %s..%s, got %s",
@@ -79,6 +96,17 @@ public final class Snapshot implements Encodable {
         "member count must be <= %s, got %s",
         Limits.MAX_MEMBER_COUNT,
         members.size());
+    checkArgument(
+        voterTable.voterNumbers().size() == nodes.size(),
+        "expected %s voter numbers, got %s",
+        nodes.size(),
+        voterTable.voterNumbers().size());
+    checkArgument(
+        rulesVersion >= RulesVersion.FOURTH || voterTable.isDefault(),
+        "voter numbers need rules_version %s or later, got %s",
+        RulesVersion.FOURTH,
+        rulesVersion);
+    this.voterTable = voterTable;
     this.rulesVersion = rulesVersion;
     this.charter = charter;
     this.epoch = epoch;
@@ -102,6 +130,9 @@ public final class Snapshot implements Encodable {
       String memberId = member.memberId();
       checkArgument(membersById.put(memberId, member) == null, "duplicate member_id %s", memberId);
       checkArgument(keys.add(member.key()), "member %s has a duplicate key", memberId);
+    }
+    for (int voterNumber : voterTable.voterNumbers()) {
+      nodeIndexesByVoterNumber.put(voterNumber, nodeIndexesByVoterNumber.size());
     }
     for (NodeInfo node : nodes) {
       String nodeId = node.nodeId();
@@ -130,11 +161,18 @@ public final class Snapshot implements Encodable {
   public static Snapshot read(ByteReader reader) {
     boolean hasCharter = reader.peekByte() >= VERSION_FLAG;
     int rulesVersion = hasCharter ? reader.readByte() - VERSION_FLAG : RulesVersion.FIRST;
+    Optional<VoterTable> explicitTable = Optional.empty();
+    if (hasCharter && reader.peekByte() == VOTER_TABLE_MARKER) {
+      reader.skipFixed(1);
+      explicitTable = Optional.of(VoterTable.read(reader));
+      checkArgument(!explicitTable.get().isDefault(), "the default voter table must be omitted");
+    }
     Optional<Charter> charter = hasCharter ? Optional.of(Charter.read(reader)) : Optional.empty();
     long epoch = reader.readLong();
     List<MemberInfo> members = reader.readList(Limits.MAX_MEMBER_COUNT, MemberInfo::read);
     List<NodeInfo> nodes = reader.readList(Limits.MAX_NODE_COUNT, NodeInfo::read);
-    Snapshot snapshot = new Snapshot(rulesVersion, epoch, members, nodes, charter);
+    VoterTable voterTable = explicitTable.orElseGet(() -> VoterTable.createDefault(nodes.size()));
+    Snapshot snapshot = new Snapshot(rulesVersion, epoch, members, nodes, charter, voterTable);
     checkArgument(
         members.equals(snapshot.members) && nodes.equals(snapshot.nodes),
         "members and nodes must be sorted by ID");
@@ -143,7 +181,13 @@ public final class Snapshot implements Encodable {
 
   @Override
   public void write(ByteWriter writer) {
-    charter.ifPresent(value -> writer.writeByte(VERSION_FLAG + rulesVersion).write(value));
+    if (charter.isPresent()) {
+      writer.writeByte(VERSION_FLAG + rulesVersion);
+      if (!voterTable.isDefault()) {
+        writer.writeByte(VOTER_TABLE_MARKER).write(voterTable);
+      }
+      writer.write(charter.get());
+    }
     writer.writeLong(epoch).writeList(members).writeList(nodes);
   }
 
@@ -213,6 +257,24 @@ public final class Snapshot implements Encodable {
   /** Returns the index of {@code nodeId}, or -1 if the node is not in this snapshot. */
   public int indexOf(String nodeId) {
     return nodeIndexesById.getOrDefault(nodeId, -1);
+  }
+
+  /** Before rules version 4 it is the default table, whose numbers hold in this epoch only. */
+  public VoterTable voterTable() {
+    return voterTable;
+  }
+
+  public int getVoterNumber(int nodeIndex) {
+    return voterTable.voterNumbers().get(nodeIndex);
+  }
+
+  /** Returns the node index of {@code voterNumber}, or -1 if the voter is not in this snapshot. */
+  public int indexOfVoter(int voterNumber) {
+    return nodeIndexesByVoterNumber.getOrDefault(voterNumber, -1);
+  }
+
+  public int nextVoterNumber() {
+    return voterTable.nextVoterNumber();
   }
 
   public Optional<MemberInfo> findMember(String memberId) {

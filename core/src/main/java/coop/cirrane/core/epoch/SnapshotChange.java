@@ -28,8 +28,9 @@ public sealed interface SnapshotChange extends Encodable {
   }
 
   /**
-   * Returns the snapshot of {@code epoch} that results from {@code changes}, in order. Throws
-   * {@link IllegalArgumentException} if a change names an unknown ID or the result is invalid.
+   * Returns the snapshot of {@code epoch} that results from the {@code changes} of one boundary, in
+   * order. Throws {@link IllegalArgumentException} if a change names an unknown ID or the result is
+   * invalid.
    */
   static Snapshot applyAll(Snapshot base, long epoch, Iterable<SnapshotChange> changes) {
     SnapshotDraft draft = new SnapshotDraft(base);
@@ -40,7 +41,8 @@ public sealed interface SnapshotChange extends Encodable {
   /**
    * Returns the one list of changes that a transition from {@code base} to {@code next} may hold:
    * the rules version, each type by name and the quotas, as far as they differ; then one change per
-   * differing member, then one per differing node, each in the order of the IDs.
+   * differing member, then one per differing node, each in the order of the IDs. A node whose ID
+   * passes to another voter has two changes: its removal, then its successor.
    */
   static List<SnapshotChange> computeDifference(Snapshot base, Snapshot next) {
     Map<String, SnapshotChange> memberChanges = new TreeMap<>();
@@ -54,25 +56,30 @@ public sealed interface SnapshotChange extends Encodable {
         memberChanges.put(member.memberId(), new PutMember(member));
       }
     }
-    Map<String, SnapshotChange> nodeChanges = new TreeMap<>();
+    Map<String, List<SnapshotChange>> nodeChanges = new TreeMap<>();
     for (NodeInfo node : base.nodes()) {
       if (next.indexOf(node.nodeId()) < 0) {
-        nodeChanges.put(node.nodeId(), new RemoveNode(node.nodeId()));
+        nodeChanges.put(node.nodeId(), List.of(new RemoveNode(node.nodeId())));
       }
     }
     for (NodeInfo node : next.nodes()) {
       int baseIndex = base.indexOf(node.nodeId());
-      if (baseIndex < 0 || !base.getNode(baseIndex).equals(node)) {
+      if (baseIndex >= 0
+          && base.rulesVersion() >= RulesVersion.FOURTH
+          && base.getVoterNumber(baseIndex) != next.getVoterNumber(next.indexOf(node.nodeId()))) {
+        nodeChanges.put(node.nodeId(), List.of(new RemoveNode(node.nodeId()), new PutNode(node)));
+      } else if (baseIndex < 0 || !base.getNode(baseIndex).equals(node)) {
         boolean isWeightOnly =
             baseIndex >= 0 && base.getNode(baseIndex).withWeight(node.weight()).equals(node);
         nodeChanges.put(
             node.nodeId(),
-            isWeightOnly ? new SetWeight(node.nodeId(), node.weight()) : new PutNode(node));
+            List.of(
+                isWeightOnly ? new SetWeight(node.nodeId(), node.weight()) : new PutNode(node)));
       }
     }
     List<SnapshotChange> changes = computeCharterDifference(base, next);
     changes.addAll(memberChanges.values());
-    changes.addAll(nodeChanges.values());
+    nodeChanges.values().forEach(changes::addAll);
     return List.copyOf(changes);
   }
 

@@ -5,12 +5,20 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
 /** A mutable copy of a snapshot. Only the result of {@link #toSnapshot} must be valid. */
 public final class SnapshotDraft {
   private final Map<String, MemberInfo> members = new HashMap<>();
   private final Map<String, NodeInfo> nodes = new HashMap<>();
   private final Map<String, ProposalType> types = new HashMap<>();
+
+  /** Lacks the nodes in {@link #admittedIds}. Empty until an epoch has rules version 4. */
+  private final Map<String, Integer> voterNumbersById = new HashMap<>();
+
+  private final SortedSet<String> admittedIds = new TreeSet<>();
+  private int nextVoterNumber;
   private int rulesVersion;
   private Optional<Quotas> quotas;
 
@@ -21,6 +29,14 @@ public final class SnapshotDraft {
         .ifPresent(charter -> charter.types().forEach(type -> types.put(type.name(), type)));
     rulesVersion = base.rulesVersion();
     quotas = base.charter().map(Charter::quotas);
+    if (rulesVersion >= RulesVersion.FOURTH) {
+      for (int index = 0; index < base.nodeCount(); index++) {
+        voterNumbersById.put(base.getNode(index).nodeId(), base.getVoterNumber(index));
+      }
+      nextVoterNumber = base.nextVoterNumber();
+    } else {
+      admittedIds.addAll(nodes.keySet());
+    }
   }
 
   public boolean hasMember(String memberId) {
@@ -53,23 +69,49 @@ public final class SnapshotDraft {
               nodes.computeIfPresent(nodeId, (_, node) -> node.withWeight(weight)) != null,
               "unknown node_id %s",
               nodeId);
-      case SnapshotChange.PutNode(NodeInfo node) -> nodes.put(node.nodeId(), node);
-      case SnapshotChange.RemoveNode(String nodeId) ->
-          checkArgument(nodes.remove(nodeId) != null, "unknown node_id %s", nodeId);
+      case SnapshotChange.PutNode(NodeInfo node) -> {
+        if (nodes.put(node.nodeId(), node) == null) {
+          admittedIds.add(node.nodeId());
+        }
+      }
+      case SnapshotChange.RemoveNode(String nodeId) -> {
+        checkArgument(nodes.remove(nodeId) != null, "unknown node_id %s", nodeId);
+        voterNumbersById.remove(nodeId);
+        admittedIds.remove(nodeId);
+      }
       case SnapshotChange.PutMember(MemberInfo member) -> members.put(member.memberId(), member);
       case SnapshotChange.RemoveMember(String memberId) ->
           checkArgument(members.remove(memberId) != null, "unknown member_id %s", memberId);
     }
   }
 
-  /** Throws {@link IllegalArgumentException} if the snapshot is invalid. */
+  /**
+   * Marks a boundary: from rules version 4 on, the nodes without a voter number get one, in the
+   * order of their IDs. A caller that applies several transitions calls it after each.
+   */
+  public void closeEpoch() {
+    if (rulesVersion >= RulesVersion.FOURTH) {
+      admittedIds.forEach(nodeId -> voterNumbersById.put(nodeId, nextVoterNumber++));
+      admittedIds.clear();
+    }
+  }
+
+  /** Implies {@link #closeEpoch}. Throws {@link IllegalArgumentException} if it is invalid. */
   public Snapshot toSnapshot(long epoch) {
     checkArgument(types.isEmpty() == quotas.isEmpty(), "a charter needs both types and quotas");
+    closeEpoch();
+    VoterTable voterTable =
+        rulesVersion >= RulesVersion.FOURTH
+            ? new VoterTable(
+                nodes.keySet().stream().sorted().map(voterNumbersById::get).toList(),
+                nextVoterNumber)
+            : VoterTable.createDefault(nodes.size());
     return new Snapshot(
         rulesVersion,
         epoch,
         members.values(),
         nodes.values(),
-        quotas.map(value -> Charter.create(types.values(), value)));
+        quotas.map(value -> Charter.create(types.values(), value)),
+        voterTable);
   }
 }

@@ -1,5 +1,7 @@
 package coop.cirrane.core.json;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.epoch.Charter;
@@ -11,9 +13,12 @@ import coop.cirrane.core.epoch.Quotas;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.epoch.SnapshotChange;
+import coop.cirrane.core.epoch.VoterTable;
 import coop.cirrane.crypto.BlsPublicKey;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /** The JSON forms of the genesis, snapshots and epoch transitions. */
 final class EpochForms {
@@ -67,21 +72,54 @@ final class EpochForms {
                 out.put("rules_version", snapshot.rulesVersion())
                     .putObjects("types", charter.types(), EpochForms::writeType)
                     .putObject("quotas", charter.quotas(), EpochForms::writeQuotas));
+    boolean hasVoterNumbers = !snapshot.voterTable().isDefault();
+    if (hasVoterNumbers) {
+      out.put("next_voter_number", snapshot.nextVoterNumber());
+    }
     out.putObjects("members", snapshot.members(), EpochForms::writeMember)
-        .putObjects("nodes", snapshot.nodes(), EpochForms::writeNode);
+        .putObjects(
+            "nodes",
+            snapshot.nodes(),
+            (nodeOut, node) -> {
+              writeNode(nodeOut, node);
+              if (hasVoterNumbers) {
+                nodeOut.put(
+                    "voter_number", snapshot.getVoterNumber(snapshot.indexOf(node.nodeId())));
+              }
+            });
   }
 
   private static Snapshot readSnapshotFields(FieldReader in, long epoch) {
     boolean hasCharter = in.has("rules_version");
+    boolean hasVoterNumbers = in.has("next_voter_number");
+    Map<String, Integer> voterNumbersById = new TreeMap<>();
+    List<NodeInfo> nodes =
+        in.getObjects(
+            "nodes",
+            Limits.MAX_NODE_COUNT,
+            nodeIn -> {
+              NodeInfo node = readNode(nodeIn);
+              if (hasVoterNumbers) {
+                voterNumbersById.put(node.nodeId(), nodeIn.getInt("voter_number"));
+              }
+              return node;
+            });
+    VoterTable voterTable =
+        hasVoterNumbers
+            ? new VoterTable(List.copyOf(voterNumbersById.values()), in.getInt("next_voter_number"))
+            : VoterTable.createDefault(nodes.size());
+    checkArgument(
+        hasVoterNumbers != voterTable.isDefault(), "the default voter numbers must be omitted");
     return new Snapshot(
         hasCharter ? readRulesVersion(in) : RulesVersion.FIRST,
         epoch,
         in.getObjects("members", Limits.MAX_MEMBER_COUNT, EpochForms::readMember),
-        in.getObjects("nodes", Limits.MAX_NODE_COUNT, EpochForms::readNode),
+        nodes,
         hasCharter
             ? Optional.of(
                 new Charter(readTypes(in), in.getObject("quotas", EpochForms::readQuotas)))
-            : Optional.empty());
+            : Optional.empty(),
+        voterTable);
   }
 
   private static int readRulesVersion(FieldReader in) {

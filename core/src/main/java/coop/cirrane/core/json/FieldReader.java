@@ -81,14 +81,24 @@ final class FieldReader {
     return parseInteger(getNode(name), getPath(name), minimum, maximum);
   }
 
+  boolean getBoolean(String name) {
+    JsonNode node = getNode(name);
+    checkValue(node.isBoolean(), getPath(name), "true or false", node);
+    return node.booleanValue();
+  }
+
+  List<Long> getLongs(String name, int maxCount, long minimum) {
+    return getArray(
+        name,
+        maxCount,
+        (node, elementPath) -> parseInteger(node, elementPath, minimum, Limits.MAX_JSON_INTEGER));
+  }
+
   /** Reads an array that is not empty. */
   List<Long> getPositiveLongs(String name, int maxCount) {
     checkValue(
         !getNode(name).isEmpty(), getPath(name), "an array that is not empty", getNode(name));
-    return getArray(
-        name,
-        maxCount,
-        (node, elementPath) -> parseInteger(node, elementPath, 1, Limits.MAX_JSON_INTEGER));
+    return getLongs(name, maxCount, 1);
   }
 
   private static long parseInteger(JsonNode node, String path, long minimum, long maximum) {

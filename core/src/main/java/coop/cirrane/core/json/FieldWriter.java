@@ -34,6 +34,12 @@ final class FieldWriter {
   }
 
   @CanIgnoreReturnValue
+  FieldWriter put(String name, boolean value) {
+    object.put(name, value);
+    return this;
+  }
+
+  @CanIgnoreReturnValue
   FieldWriter put(String name, String value) {
     object.put(name, value);
     return this;

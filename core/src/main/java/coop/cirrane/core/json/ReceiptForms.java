@@ -10,13 +10,15 @@ import coop.cirrane.core.receipt.EvidenceProof;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.ReceiptBundle;
 import java.util.List;
+import java.util.Optional;
 
 /** The JSON forms of entries and receipts. */
 final class ReceiptForms {
   private enum EntryKind {
     DECISION,
     OFFENSE,
-    EPOCH_CHANGE
+    EPOCH_CHANGE,
+    CONFLICT
   }
 
   private ReceiptForms() {}
@@ -42,7 +44,16 @@ final class ReceiptForms {
         if (!decision.furtherKeyVersions().isEmpty()) {
           out.putLongs("further_key_versions", decision.furtherKeyVersions());
         }
+        decision.count().ifPresent(count -> writeCount(out, count));
       }
+      case Entry.Conflict conflict ->
+          out.put("kind", EntryKind.CONFLICT)
+              .put("node_id", conflict.nodeId())
+              .put("conflict_epoch", conflict.conflictEpoch())
+              .put("conflict_kind", conflict.kind())
+              .put("cause", conflict.cause())
+              .put("cause_height", conflict.causeHeight())
+              .put("evidence_hash", conflict.evidenceHash());
       case Entry.Offense offense ->
           out.put("kind", EntryKind.OFFENSE)
               .put("node_id", offense.nodeId())
@@ -53,6 +64,21 @@ final class ReceiptForms {
           out.put("kind", EntryKind.EPOCH_CHANGE)
               .put("next_snapshot_hash", change.nextSnapshotHash());
     }
+  }
+
+  private static void writeCount(FieldWriter out, Entry.Decision.Count count) {
+    out.put("proposal_number", count.proposalNumber())
+        .put("weight_epoch", count.weightEpoch())
+        .put("counted_ms", count.countedMs())
+        .putLongs("previous_indexes", count.previousIndexes());
+  }
+
+  private static Entry.Decision.Count readCount(FieldReader in) {
+    return new Entry.Decision.Count(
+        in.getLong("proposal_number"),
+        in.getLong("weight_epoch"),
+        in.getLong("counted_ms"),
+        in.getLongs("previous_indexes", Limits.MAX_CHANGES_PER_PROPOSAL, -1));
   }
 
   static Entry readEntry(FieldReader in) {
@@ -73,7 +99,16 @@ final class ReceiptForms {
                   in.has("further_key_versions")
                       ? in.getPositiveLongs(
                           "further_key_versions", Limits.MAX_CHANGES_PER_PROPOSAL - 1)
-                      : List.of());
+                      : List.of(),
+                  in.has("proposal_number") ? Optional.of(readCount(in)) : Optional.empty());
+          case CONFLICT ->
+              new Entry.Conflict(
+                  in.getText("node_id"),
+                  in.getLong("conflict_epoch"),
+                  in.getEnum("conflict_kind", OffenseKind.values()),
+                  in.getEnum("cause", Entry.Conflict.Cause.values()),
+                  in.getLong("cause_height"),
+                  in.getDigest("evidence_hash"));
           case OFFENSE ->
               new Entry.Offense(
                   in.getText("node_id"),

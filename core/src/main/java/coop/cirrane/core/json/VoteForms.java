@@ -14,6 +14,7 @@ import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.block.HeaderExtension;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.NodeSet;
@@ -25,6 +26,7 @@ import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.crypto.BlsSignature;
 import java.util.BitSet;
 import java.util.HexFormat;
+import java.util.Optional;
 
 /** The JSON forms of what nodes sign: headers, heads, ballots and evidence. */
 final class VoteForms {
@@ -52,6 +54,24 @@ final class VoteForms {
         .put("state_hash", header.stateHash())
         .put("next_snapshot_hash", header.nextSnapshotHash())
         .put("boundary_hash", header.boundaryHash());
+    header.extension().ifPresent(extension -> writeExtension(out, extension));
+  }
+
+  private static void writeExtension(FieldWriter out, HeaderExtension extension) {
+    out.put("first_proposal_number", extension.firstProposalNumber())
+        .put("header_count", extension.headerCount())
+        .put("header_root", extension.headerRoot())
+        .put("value_root", extension.valueRoot())
+        .put("value_map_complete", extension.isValueMapComplete());
+  }
+
+  private static HeaderExtension readExtension(FieldReader in) {
+    return new HeaderExtension(
+        in.getLong("first_proposal_number"),
+        in.getLong("header_count"),
+        in.getDigest("header_root"),
+        in.getDigest("value_root"),
+        in.getBoolean("value_map_complete"));
   }
 
   static BlockHeader readHeader(FieldReader in) {
@@ -71,7 +91,8 @@ final class VoteForms {
         in.getDigest("ledger_root"),
         in.getDigest("state_hash"),
         in.getDigest("next_snapshot_hash"),
-        in.getDigest("boundary_hash"));
+        in.getDigest("boundary_hash"),
+        in.has("header_root") ? Optional.of(readExtension(in)) : Optional.empty());
   }
 
   static void writeHead(FieldWriter out, Head head) {

@@ -77,6 +77,7 @@ public record ChoiceConflict(
   }
 
   public ChoiceConflict {
+    checkArgument(opening.extension().isEmpty(), "opening_header must not have an extension");
     checkArgument(
         position >= 0 && position < opening.batchSize(),
         "position must be below the batch size %s, got %s",

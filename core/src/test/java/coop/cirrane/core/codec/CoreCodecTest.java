@@ -8,6 +8,7 @@ import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.Rejoin;
@@ -68,6 +69,10 @@ class CoreCodecTest {
         new Codec<>("Head", RandomValues::nextHead, Head::read),
         new Codec<>("ChainSegment", RandomValues::nextSegment, ChainSegment::read),
         new Codec<>("Entry", RandomValues::nextEntry, Entry::read),
+        new Codec<>("extended BlockHeader", RandomValues::nextExtendedHeader, BlockHeader::read),
+        new Codec<>("counted Entry", RandomValues::nextCountedEntry, Entry::read),
+        new Codec<>("conflict Entry", RandomValues::nextConflictEntry, Entry::read),
+        new Codec<>("numbered Snapshot", RandomValues::nextNumberedSnapshot, Snapshot::read),
         new Codec<>("Snapshot", RandomValues::nextSnapshot, Snapshot::read),
         new Codec<>(
             "ProposalType",

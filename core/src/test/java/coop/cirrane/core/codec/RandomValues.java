@@ -16,15 +16,19 @@ import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.block.HeaderExtension;
 import coop.cirrane.core.block.Rejoin;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Attestation;
+import coop.cirrane.core.epoch.Charter;
 import coop.cirrane.core.epoch.MemberInfo;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.NodeSet;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.epoch.VoterTable;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.OffenseKind;
 import coop.cirrane.core.evidence.SignedClaim;
@@ -42,6 +46,7 @@ import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.crypto.Ed25519PublicKey;
 import coop.cirrane.crypto.Ed25519Signature;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.function.Supplier;
@@ -307,6 +312,60 @@ public record RandomValues(Random random) {
           default -> new Entry.EpochChange(nextDigest());
         };
     return new Entry(nextCounter(), nextDigest(), nextCounter(), nextCounter(), content);
+  }
+
+  public BlockHeader nextExtendedHeader() {
+    var extension =
+        new HeaderExtension(
+            nextCounter(), nextCounter(), nextDigest(), nextDigest(), random.nextBoolean());
+    return nextHeader(nextDigest()).withExtension(Optional.of(extension));
+  }
+
+  public Entry nextCountedEntry() {
+    var count =
+        new Entry.Decision.Count(
+            nextCounter(), nextCounter(), nextCounter(), nextList(0, 2, () -> nextCounter() - 1));
+    var decision =
+        new Entry.Decision(
+            nextDigest(),
+            nextElement(List.of(Outcome.values())),
+            nextText(),
+            nextDigest(),
+            random.nextInt(300),
+            nextDigest(),
+            nextCounter(),
+            nextCounter(),
+            nextCounter(),
+            nextCounter(),
+            nextList(0, 1, () -> nextCounter() + 1),
+            Optional.of(count));
+    return new Entry(nextCounter(), nextDigest(), nextCounter(), nextCounter(), decision);
+  }
+
+  public Entry nextConflictEntry() {
+    var conflict =
+        new Entry.Conflict(
+            nextIdentifier(),
+            nextCounter(),
+            nextElement(List.of(OffenseKind.values())),
+            nextElement(List.of(Entry.Conflict.Cause.values())),
+            nextCounter(),
+            nextDigest());
+    return new Entry(nextCounter(), nextDigest(), nextCounter(), nextCounter(), conflict);
+  }
+
+  public Snapshot nextNumberedSnapshot() {
+    Snapshot base = nextSnapshot();
+    int nextVoterNumber = base.nodeCount() + random.nextInt(3);
+    return new Snapshot(
+        RulesVersion.FOURTH,
+        base.epoch(),
+        base.members(),
+        base.nodes(),
+        Optional.of(Charter.DEFAULT),
+        new VoterTable(
+            random.ints(0, nextVoterNumber).distinct().limit(base.nodeCount()).boxed().toList(),
+            nextVoterNumber));
   }
 
   public Snapshot nextSnapshot() {

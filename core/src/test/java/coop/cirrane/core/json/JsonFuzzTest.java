@@ -6,8 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 
 import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ErrorCode;
+import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.Fuzzer;
 import coop.cirrane.core.codec.RandomValues;
+import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.Proposal;
@@ -61,6 +63,10 @@ class JsonFuzzTest {
     fuzzForm(values.nextWithdrawal(), Withdrawal.class);
     Snapshot snapshot = values.nextSnapshot();
     fuzzForm(new Snapshot(1, snapshot.members(), snapshot.nodes()), Snapshot.class);
+    fuzzForm(values.nextNumberedSnapshot(), Snapshot.class);
+    fuzzForm(values.nextExtendedHeader(), BlockHeader.class);
+    fuzzForm(values.nextCountedEntry(), Entry.class);
+    fuzzForm(values.nextConflictEntry(), Entry.class);
   }
 
   @Test

@@ -39,7 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 
 class EpochChainTest {
-  private final Epoch first = createFirstEpoch(RulesVersion.SECOND);
+  private final Epoch first = createFirstEpoch(RulesVersion.THIRD);
   private final Epoch second = createNextEpoch(first);
   private final Epoch rivalSecond =
       createNextEpoch(first, new SnapshotChange.SetWeight("node-0", 26));

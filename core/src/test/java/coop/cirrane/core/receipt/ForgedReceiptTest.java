@@ -62,7 +62,7 @@ class ForgedReceiptTest {
   private static final long DEADLINE_MS = 1_000;
   private static final KeyChange CHANGE = new KeyChange(ProposalType.DISPATCH_RULE, "key", "1");
 
-  private Epoch first = createFirstEpoch(RulesVersion.SECOND);
+  private Epoch first = createFirstEpoch(RulesVersion.THIRD);
 
   /** The epoch of the entry, the ballots and the head. */
   private Epoch epoch = first;

@@ -5,6 +5,7 @@ import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Attestation;
+import coop.cirrane.core.epoch.Charter;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.MemberInfo;
@@ -25,6 +26,7 @@ import coop.cirrane.crypto.ModelledSignatureScheme;
 import coop.cirrane.crypto.SignatureScheme;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -45,7 +47,7 @@ final class SigningQuorum {
     Snapshot snapshot =
         rulesVersion == RulesVersion.FIRST
             ? Snapshot.createVersion1(0, members, nodes)
-            : new Snapshot(0, members, nodes);
+            : new Snapshot(rulesVersion, 0, members, nodes, Optional.of(Charter.DEFAULT));
     return Epoch.createFirst(new Genesis("test", 0, ProposalType.DEFAULTS, snapshot));
   }
 
@@ -139,7 +141,7 @@ final class SigningQuorum {
     return ModelledSignatureScheme.createEd25519Signer(new byte[] {3});
   }
 
-  private static NodeInfo createNode(int index) {
+  static NodeInfo createNode(int index) {
     return new NodeInfo(
         "node-" + index,
         MEMBER_ID,

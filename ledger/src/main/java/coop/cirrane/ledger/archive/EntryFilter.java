@@ -19,13 +19,15 @@ public record EntryFilter(
   public enum Kind {
     DECISION,
     OFFENSE,
-    EPOCH_CHANGE;
+    EPOCH_CHANGE,
+    CONFLICT;
 
     public static Kind of(Entry entry) {
       return switch (entry.content()) {
         case Entry.Decision _ -> DECISION;
         case Entry.Offense _ -> OFFENSE;
         case Entry.EpochChange _ -> EPOCH_CHANGE;
+        case Entry.Conflict _ -> CONFLICT;
       };
     }
   }

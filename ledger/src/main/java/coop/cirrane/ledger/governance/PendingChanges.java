@@ -68,7 +68,8 @@ public final class PendingChanges {
       Governance.Result result =
           Governance.applyChanges(getSnapshot(), keyChanges, current.rulesVersion(), scheme);
       checkCapacity(result.edits().size());
-      snapshot = result.snapshot();
+      // Voter numbers depend on all edits of the epoch together, so getSnapshot assigns them.
+      snapshot = result.snapshot().rulesVersion() < RulesVersion.FOURTH ? result.snapshot() : null;
       changes.addAll(result.edits());
       return Optional.empty();
     } catch (IllegalArgumentException e) {

@@ -9,11 +9,9 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.Snapshot;
-import coop.cirrane.core.epoch.SnapshotChange;
+import coop.cirrane.core.epoch.SnapshotDraft;
 import coop.cirrane.ledger.LedgerStore;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Optional;
 
 /** Rebuilds closed epochs from the stored transitions. Thread-safe. */
@@ -45,15 +43,16 @@ public final class EpochHistory {
             .filter(epoch -> epoch.number() <= epochNumber)
             .max(Comparator.comparingLong(Epoch::number))
             .orElseGet(() -> Epoch.createFirst(genesis));
-    List<SnapshotChange> changes = new ArrayList<>();
+    SnapshotDraft draft = new SnapshotDraft(base.snapshot());
     Digest expectedHash = base.snapshot().hash();
     for (long number = base.number(); number < epochNumber; number++) {
       Optional<EpochTransition> transition = store.findTransition(number);
       checkState(transition.isPresent(), "the store lacks the transition of epoch %s", number);
-      changes.addAll(transition.get().changes());
+      transition.get().changes().forEach(draft::applyChange);
+      draft.closeEpoch();
       expectedHash = transition.get().closingHead().header().nextSnapshotHash();
     }
-    Snapshot snapshot = SnapshotChange.applyAll(base.snapshot(), epochNumber, changes);
+    Snapshot snapshot = draft.toSnapshot(epochNumber);
     checkState(
         snapshot.hash().equals(expectedHash),
         "the stored transitions do not produce the snapshot of epoch %s",

@@ -131,12 +131,14 @@ final class EntryReader implements MerkleNodeSource {
               entry,
               Optional.of(getOpeningBlock(decision.openingHash()).getProposal(decision.position())),
               Optional.empty());
-      case Entry.Offense offense ->
+      case Entry.Offense _, Entry.Conflict _ ->
           new EntryDetails(
               entry,
               Optional.empty(),
               archived.block().getBody().evidence().stream()
-                  .filter(evidence -> evidence.computeHash().equals(offense.evidenceHash()))
+                  .filter(
+                      evidence ->
+                          evidence.computeHash().equals(entry.findEvidenceHash().orElseThrow()))
                   .findFirst());
       case Entry.EpochChange _ -> new EntryDetails(entry, Optional.empty(), Optional.empty());
     };

@@ -95,7 +95,9 @@ record EntryTags(long[] terms, long tag, long mask) {
     builder.add(memberHash, 16);
     builder.add(outcome == null ? null : Long.valueOf(outcome.ordinal()), 3);
     builder.add(typeHash, 11);
-    builder.add(kind == null ? null : Long.valueOf(kind.ordinal()), 2);
+    // The kind bits have no free value, so a conflict is a candidate wherever an offense is.
+    var taggedKind = kind == EntryFilter.Kind.CONFLICT ? EntryFilter.Kind.OFFENSE : kind;
+    builder.add(taggedKind == null ? null : Long.valueOf(taggedKind.ordinal()), 2);
     return new EntryTags(
         Arrays.copyOf(builder.terms, builder.termCount), builder.tag, builder.mask);
   }
