@@ -1,0 +1,129 @@
+package coop.cirrane.ledger.values;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.values.ValueHashes;
+import coop.cirrane.core.values.ValueKey;
+import coop.cirrane.core.values.ValueVersion;
+import coop.cirrane.ledger.table.KeyValue;
+import coop.cirrane.ledger.table.KeyVersion;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+
+/**
+ * Collects one block's writes to the map of values. Keys and values are UTF-8, and no buffer is
+ * consumed or kept. The root does not depend on the order of writes to different keys.
+ */
+public final class Editor {
+  private final ValueMap parent;
+  private final RowSource rows;
+  private final long timestampMs;
+  private final TreeUpdate update;
+  private final NavigableMap<byte[], KeyEdit> edits = new TreeMap<>(Arrays::compareUnsigned);
+  private boolean isBuilt;
+
+  Editor(ValueMap parent, long timestampMs) {
+    this.parent = parent;
+    this.timestampMs = timestampMs;
+    rows = parent::findRow;
+    update = TreeUpdate.start(parent.tree, rows);
+  }
+
+  /** Returns the highest version of a key, or {@link KeyVersion#UNSET}. */
+  public KeyVersion getVersion(String type, ByteBuffer key) {
+    return getEdit(type, key).getVersion();
+  }
+
+  /** Returns why {@link #put} is forbidden, if it is. The text is part of the ledger's rules. */
+  public Optional<String> checkPut(String type, ByteBuffer key, OptionalLong effectiveMs) {
+    return effectiveMs.orElse(timestampMs) > timestampMs
+            && getEdit(type, key).countScheduledBefore(effectiveMs.getAsLong(), timestampMs)
+                >= ValueMap.MAX_SCHEDULED_VERSIONS
+        ? Optional.of(
+            "a key already has " + ValueMap.MAX_SCHEDULED_VERSIONS + " scheduled versions")
+        : Optional.empty();
+  }
+
+  /** Adds the next version of a key. Requires that {@link #checkPut} allows it. */
+  public void put(
+      String type, ByteBuffer key, ByteBuffer value, OptionalLong effectiveMs, long ledgerIndex) {
+    Optional<String> refusal = checkPut(type, key, effectiveMs);
+    checkArgument(refusal.isEmpty(), "cannot put a value: %s", refusal);
+    byte[] bytes = new byte[value.remaining()];
+    value.get(value.position(), bytes);
+    KeyEdit edit = getEdit(type, key);
+    edit.addVersion(
+        new ValueVersion(
+            edit.getVersion().version() + 1,
+            ledgerIndex,
+            timestampMs,
+            effectiveMs,
+            Digest.hash(bytes)),
+        bytes);
+  }
+
+  /** Adds a key that the map lacks, from its row of rules versions 1 to 3. */
+  public void importValue(String type, ByteBuffer key, KeyValue row) {
+    KeyEdit edit = getEdit(type, key);
+    checkArgument(
+        edit.getVersion().version() == 0, "the map already has a key of type %s to import", type);
+    byte[] bytes = row.value().getBytes(StandardCharsets.UTF_8);
+    edit.importVersion(
+        new ValueVersion(
+            row.version(),
+            row.ledgerIndex(),
+            row.changedMs(),
+            row.effectiveMs(),
+            Digest.hash(bytes)),
+        bytes,
+        timestampMs);
+  }
+
+  /** Returns a new child of the edited map, even if nothing was written, and ends this editor. */
+  public ValueMap build() {
+    checkState(!isBuilt, "the editor has built its map");
+    isBuilt = true;
+    Tree tree = parent.tree;
+    RowChanges changes = new RowChanges();
+    ValueHashes hasher = new ValueHashes();
+    ByteWriter log = new ByteWriter(edits.size() * 2 * LeafSummary.BYTE_COUNT);
+    int logSize = 0;
+    for (Map.Entry<byte[], KeyEdit> entry : edits.entrySet()) {
+      KeyRecord record = entry.getValue().writeRows(changes);
+      if (record != null) {
+        LeafSummary leaf = record.createSummary(entry.getKey(), hasher);
+        update.putLeaf(entry.getKey(), leaf, tree.nextSequence());
+        leaf.write(log.writeBytes(entry.getKey()));
+        logSize++;
+      }
+    }
+    if (logSize > 0) {
+      int[] logSizes = Arrays.copyOf(tree.logSizes(), tree.logSizes().length + 1);
+      logSizes[logSizes.length - 1] = logSize;
+      Page root = update.finish(changes);
+      tree =
+          WriteBack.storeTree(
+              new Tree(root, tree.nextSequence() + 1, logSizes, update.getMemoryByteCount()),
+              log.toBytes(),
+              parent.store.maxMemoryByteCount,
+              changes);
+      changes.sortByKey();
+    }
+    return new ValueMap(parent.store, tree, parent, changes);
+  }
+
+  private KeyEdit getEdit(String type, ByteBuffer key) {
+    checkState(!isBuilt, "the editor has built its map");
+    return edits.computeIfAbsent(
+        ValueKey.toBytes(type, key), mapKey -> new KeyEdit(mapKey, update.findLeaf(mapKey), rows));
+  }
+}

@@ -1,0 +1,43 @@
+package coop.cirrane.ledger.values;
+
+import coop.cirrane.core.codec.ByteWriter;
+
+/** The map's keys in the state table. It owns the prefixes 0x30 to 0x3f. */
+final class RowKeys {
+  private static final int ROOT = 0x30;
+  private static final int LOG = 0x31;
+  private static final int PAGE = 0x32;
+  private static final int RECORD = 0x33;
+  private static final int EARLIER_VALUE = 0x34;
+
+  private RowKeys() {}
+
+  static byte[] forRoot() {
+    return new byte[] {ROOT};
+  }
+
+  static byte[] forLog(long sequence) {
+    return new ByteWriter(1 + Long.BYTES).writeByte(LOG).writeLong(sequence).toBytes();
+  }
+
+  /** {@code lowKey} is the least key under the page, or empty for the first page of its level. */
+  static byte[] forPage(int level, byte[] lowKey) {
+    return new ByteWriter(2 + lowKey.length)
+        .writeByte(PAGE)
+        .writeByte(level)
+        .writeFixed(lowKey)
+        .toBytes();
+  }
+
+  static byte[] forRecord(byte[] mapKey) {
+    return new ByteWriter(1 + mapKey.length).writeByte(RECORD).writeFixed(mapKey).toBytes();
+  }
+
+  static byte[] forEarlierValue(byte[] mapKey, long version) {
+    return new ByteWriter(1 + mapKey.length + Long.BYTES)
+        .writeByte(EARLIER_VALUE)
+        .writeFixed(mapKey)
+        .writeLong(version)
+        .toBytes();
+  }
+}

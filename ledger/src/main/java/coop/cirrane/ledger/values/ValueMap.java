@@ -1,0 +1,75 @@
+package coop.cirrane.ledger.values;
+
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.values.ValueKey;
+import coop.cirrane.ledger.table.KeyValue;
+import coop.cirrane.ledger.table.StateChange;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The map of values after one block. Its contents never change. Not thread-safe. */
+public final class ValueMap {
+  /** The most versions of one key whose effective time is still to come. */
+  public static final int MAX_SCHEDULED_VERSIONS = 400;
+
+  final ValueStore store;
+  final Tree tree;
+
+  /** Null once the table holds this map. */
+  private @Nullable ValueMap parent;
+
+  private RowChanges changes;
+
+  ValueMap(ValueStore store, Tree tree, @Nullable ValueMap parent, RowChanges changes) {
+    this.store = store;
+    this.tree = tree;
+    this.parent = parent;
+    this.changes = changes;
+  }
+
+  public Digest root() {
+    return tree.getRootHash();
+  }
+
+  /** Returns the highest version of a key, which may not be in force yet. */
+  public Optional<KeyValue> findLatest(String type, String key) {
+    byte[] mapKey = ValueKey.toBytes(type, ByteBuffer.wrap(key.getBytes(StandardCharsets.UTF_8)));
+    return Optional.ofNullable(findRow(RowKeys.forRecord(mapKey)))
+        .map(row -> KeyRecord.decode(row).toKeyValue());
+  }
+
+  /**
+   * Returns the writes, with the table's namespace, that turn the parent's rows into this map's.
+   * Empty once this map is committed.
+   */
+  public List<StateChange> listChanges() {
+    return changes.toStateChanges(store.table);
+  }
+
+  /** Starts the child for a block with the time {@code timestampMs}. */
+  public Editor edit(long timestampMs) {
+    return new Editor(this, timestampMs);
+  }
+
+  byte @Nullable [] findRow(byte[] rowKey) {
+    for (ValueMap map = this; map.parent != null; map = map.parent) {
+      RowChanges.Change change = map.changes.findChange(rowKey);
+      if (change != null) {
+        return change.value();
+      }
+    }
+    return store.table.getState(rowKey);
+  }
+
+  @Nullable ValueMap getParent() {
+    return parent;
+  }
+
+  void releaseChanges() {
+    parent = null;
+    changes = new RowChanges();
+  }
+}
