@@ -33,6 +33,7 @@ public final class Block implements Encodable {
   private final byte[] bodyBytes;
   private volatile @Nullable BlockBody body;
   private volatile @Nullable SoftReference<BlockBody> softBody;
+  private volatile @Nullable SoftReference<List<BodyPart>> softParts;
 
   private Block(BlockHeader header, byte[] bodyBytes, @Nullable BlockBody body) {
     this.header = header;
@@ -45,6 +46,14 @@ public final class Block implements Encodable {
   public static Block create(BlockBody body, Function<Digest, BlockHeader> createHeader) {
     byte[] bodyBytes = body.encode();
     return new Block(createHeader.apply(hashBody(bodyBytes)), bodyBytes, body);
+  }
+
+  /** Like {@link #create(BlockBody, Function)}, from rules version 4 on. */
+  public static Block create(List<BodyPart> parts, Function<Digest, BlockHeader> createHeader) {
+    byte[] bodyBytes = PartsBody.encode(parts);
+    Block block = new Block(createHeader.apply(hashBody(bodyBytes)), bodyBytes, null);
+    block.softParts = new SoftReference<>(List.copyOf(parts));
+    return block;
   }
 
   /**
@@ -87,7 +96,9 @@ public final class Block implements Encodable {
   }
 
   private static Digest hashBody(byte[] bodyBytes) {
-    return Domain.BODY.hash(Digest.hash(bodyBytes));
+    return PartsBody.hasMarker(bodyBytes)
+        ? PartsBody.computeHash(bodyBytes)
+        : Domain.BODY.hash(Digest.hash(bodyBytes));
   }
 
   @Override
@@ -140,6 +151,22 @@ public final class Block implements Encodable {
       keepBody(decoded);
     }
     return decoded;
+  }
+
+  /** Like {@link #getBody}, from rules version 4 on. */
+  public List<BodyPart> getParts() {
+    SoftReference<List<BodyPart>> reference = softParts;
+    List<BodyPart> decoded = reference == null ? null : reference.get();
+    if (decoded == null) {
+      decoded = PartsBody.decode(bodyBytes);
+      softParts = new SoftReference<>(decoded);
+    }
+    return decoded;
+  }
+
+  /** Returns whether {@link #getParts} applies to the body, and {@link #getBody} does not. */
+  public boolean hasParts() {
+    return PartsBody.hasMarker(bodyBytes);
   }
 
   private void keepBody(BlockBody decoded) {

@@ -24,7 +24,11 @@ public enum Domain {
   STATE,
   SCHEDULE,
   STREAM_KEY,
-  BLOCK_PART;
+  BLOCK_PART,
+  BODY_PARTS,
+  RANGE_RECORD,
+  FENCE,
+  UPGRADE_CONSENT;
 
   /** The version of every signed and hashed layout. */
   public static final int FORMAT_VERSION = 1;

@@ -1,0 +1,145 @@
+package coop.cirrane.core.block;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Encodable;
+import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.range.Anchor;
+import coop.cirrane.core.range.Fence;
+import coop.cirrane.core.range.RangeChoices;
+import coop.cirrane.core.range.RangeRecord;
+import coop.cirrane.core.range.VoterAttestation;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * One or more inputs of one kind. From rules version 4 on a body is a list of parts, which are
+ * executed in order. A part's signatures can be verified without the ledger's state.
+ */
+public sealed interface BodyPart extends Encodable {
+  List<? extends Encodable> inputs();
+
+  static BodyPart read(ByteReader reader) {
+    return switch (reader.readTag(6)) {
+      case 0 -> new Proposals(reader.readList(Limits.MAX_BATCH_SIZE, SignedProposal::read));
+      case 1 -> Records.read(reader);
+      case 2 ->
+          new Withdrawals(
+              reader.readList(Limits.MAX_WITHDRAWALS_PER_BLOCK, NumberedWithdrawal::read));
+      case 3 -> new EvidenceList(reader.readList(Limits.MAX_EVIDENCE_PER_BLOCK, Evidence::read));
+      case 4 -> new Fences(reader.readList(Limits.MAX_NODE_COUNT, Fence::read));
+      default -> new Upgrade(UpgradeConsent.read(reader));
+    };
+  }
+
+  private static <T> List<T> copyInputs(List<T> inputs) {
+    checkArgument(!inputs.isEmpty(), "a part must hold an input");
+    return List.copyOf(inputs);
+  }
+
+  /** Proposals, which get the next proposal numbers. */
+  record Proposals(List<SignedProposal> inputs) implements BodyPart {
+    public Proposals {
+      inputs = copyInputs(inputs);
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.ensureCapacity(inputs.stream().mapToInt(SignedProposal::byteCount).sum());
+      writer.writeByte(0).writeList(inputs);
+    }
+  }
+
+  /** Ballots. The encoding lists their distinct anchors once, in ascending order. */
+  record Records(List<RangeRecord> inputs) implements BodyPart {
+    public Records {
+      inputs = copyInputs(inputs);
+    }
+
+    private static Records read(ByteReader reader) {
+      List<Anchor> anchors = reader.readList(Limits.MAX_BALLOT_RECORDS_PER_BLOCK, Anchor::read);
+      checkArgument(!anchors.isEmpty(), "a part of records must list an anchor");
+      Records part =
+          new Records(
+              reader.readList(
+                  Limits.MAX_BALLOT_RECORDS_PER_BLOCK,
+                  _ ->
+                      new RangeRecord(
+                          anchors.get(reader.readCount(anchors.size() - 1)),
+                          RangeChoices.read(reader),
+                          VoterAttestation.read(reader))));
+      checkArgument(
+          anchors.equals(part.listAnchors()), "anchors must be ascending, and each must be used");
+      return part;
+    }
+
+    private List<Anchor> listAnchors() {
+      return inputs.stream().map(RangeRecord::anchor).sorted().distinct().toList();
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      List<Anchor> anchors = listAnchors();
+      writer.writeByte(1).writeList(anchors).writeCount(inputs.size());
+      for (RangeRecord record : inputs) {
+        writer
+            .writeCount(Collections.binarySearch(anchors, record.anchor()))
+            .write(record.choices())
+            .write(record.attestation());
+      }
+    }
+  }
+
+  /** Withdrawals. */
+  record Withdrawals(List<NumberedWithdrawal> inputs) implements BodyPart {
+    public Withdrawals {
+      inputs = copyInputs(inputs);
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(2).writeList(inputs);
+    }
+  }
+
+  /** Pairs of conflicting signatures. */
+  record EvidenceList(List<Evidence> inputs) implements BodyPart {
+    public EvidenceList {
+      inputs = copyInputs(inputs);
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(3).writeList(inputs);
+    }
+  }
+
+  /** Fences, which take effect after their block. */
+  record Fences(List<Fence> inputs) implements BodyPart {
+    public Fences {
+      inputs = copyInputs(inputs);
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(4).writeList(inputs);
+    }
+  }
+
+  /** The whole body of the boundary block that ends the rules versions 1 to 3. */
+  record Upgrade(UpgradeConsent consent) implements BodyPart {
+    @Override
+    public List<UpgradeConsent> inputs() {
+      return List.of(consent);
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(5).write(consent);
+    }
+  }
+}
