@@ -75,6 +75,11 @@ public final class BallotLimits {
 
   /** Returns the time in which a node earns one token. */
   public static int getTokenIntervalMs(Snapshot snapshot, int nodeIndex) {
+    return getTokenIntervalMs(snapshot, nodeIndex, TOKENS_PER_SECOND);
+  }
+
+  /** {@code tokensPerSecond} is the rate of all nodes together. */
+  public static int getTokenIntervalMs(Snapshot snapshot, int nodeIndex, int tokensPerSecond) {
     long totalWeight = snapshot.totalWeight();
     long nodeCount = snapshot.nodeCount();
     return (int)
@@ -82,7 +87,7 @@ public final class BallotLimits {
             MIN_TOKEN_INTERVAL_MS,
             Math.ceilDiv(
                 2_000 * nodeCount * totalWeight,
-                TOKENS_PER_SECOND * (totalWeight + nodeCount * snapshot.getWeight(nodeIndex))));
+                tokensPerSecond * (totalWeight + nodeCount * snapshot.getWeight(nodeIndex))));
   }
 
   /** Returns the tokens for a record whose choices take {@code byteCount} bytes. */

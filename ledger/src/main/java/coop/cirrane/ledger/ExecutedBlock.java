@@ -1,26 +1,12 @@
 package coop.cirrane.ledger;
 
-import coop.cirrane.core.block.Block;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.entry.Entry;
-import coop.cirrane.core.epoch.Epoch;
-import coop.cirrane.core.epoch.SnapshotChange;
-import coop.cirrane.ledger.table.MerkleNode;
-import coop.cirrane.ledger.table.StateChange;
 import java.util.List;
 import java.util.Optional;
 
 /** A valid block with its effects. Tail blocks are never executed. */
-public interface ExecutedBlock {
-  Block block();
-
-  /** Returns the epoch of the block itself, whose weights decided its outcomes. */
-  Epoch epoch();
-
+public interface ExecutedBlock extends AppliedBlock {
   LedgerState state();
-
-  /** Returns the entries that the block appends: decisions, offenses, then an epoch change. */
-  List<Entry> entries();
 
   /** Returns the decisions among {@link #entries}, ordered by opening height and position. */
   List<DecidedProposal> decisions();
@@ -35,13 +21,4 @@ public interface ExecutedBlock {
 
   /** Returns the opening hashes of the batches that leave the state. */
   List<Digest> closedBatches();
-
-  /** Returns the subtrees that the entries complete, the leaves included, in post-order. */
-  List<MerkleNode> merkleNodes();
-
-  /** Returns the edits that produce the next snapshot; empty unless this is a boundary block. */
-  List<SnapshotChange> snapshotChanges();
-
-  /** Returns the block's writes to the state table, in order. */
-  List<StateChange> stateChanges();
 }

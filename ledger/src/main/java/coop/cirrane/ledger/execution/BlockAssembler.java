@@ -10,7 +10,9 @@ import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.block.Rejoin;
+import coop.cirrane.core.block.UpgradeConsent;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
@@ -48,7 +50,9 @@ final class BlockAssembler implements BlockBuilder {
   private final int leaderIndex;
   private final long timestampMs;
 
-  /** An upgrade is the boundary block that ends rules version 1. It has no inputs. */
+  /** Present in an upgrade: a boundary block that raises the rules version and has no inputs. */
+  private final Optional<Snapshot> upgradedSnapshot;
+
   private final boolean isUpgrade;
 
   private final Overlay overlay;
@@ -61,12 +65,17 @@ final class BlockAssembler implements BlockBuilder {
   private boolean isBuilt;
 
   BlockAssembler(
-      ChainState parent, long view, int leaderIndex, long timestampMs, boolean isUpgrade) {
+      ChainState parent,
+      long view,
+      int leaderIndex,
+      long timestampMs,
+      Optional<Snapshot> upgradedSnapshot) {
     this.parent = parent;
     this.view = view;
     this.leaderIndex = leaderIndex;
     this.timestampMs = timestampMs;
-    this.isUpgrade = isUpgrade;
+    this.upgradedSnapshot = upgradedSnapshot;
+    isUpgrade = upgradedSnapshot.isPresent();
     admissions = parent.createAdmissions();
     overlay = new Overlay(parent.context, parent.height() + 1, parent.epoch(), parent.overlay);
     newBatch = new NewBatch(parent, overlay, timestampMs, isBoundary(), admissions);
@@ -202,6 +211,14 @@ final class BlockAssembler implements BlockBuilder {
     return execution.finish(Block.create(body, bodyHash -> execution.createHeader(view, bodyHash)));
   }
 
+  ExecutedBlock buildUpgrade(UpgradeConsent consent) {
+    BlockExecution execution = executeInputs();
+    return execution.finish(
+        Block.create(
+            List.of(new BodyPart.Upgrade(consent)),
+            bodyHash -> execution.createHeader(view, bodyHash)));
+  }
+
   /** Admits every item of {@code body}, and decides no proposal yet. */
   void admitBody(BlockBody body) throws InvalidBlockException {
     ballots.liftLeaderLimits();
@@ -265,7 +282,7 @@ final class BlockAssembler implements BlockBuilder {
         leaderIndex,
         timestampMs,
         isBoundary(),
-        isUpgrade,
+        upgradedSnapshot,
         newBatch,
         ballots,
         offenses);

@@ -16,23 +16,19 @@ import coop.cirrane.ledger.state.BatchSummary;
 import coop.cirrane.ledger.state.ChainState;
 import coop.cirrane.ledger.state.EntryLog;
 import coop.cirrane.ledger.state.OpenIndex;
-import coop.cirrane.ledger.state.OpenedList;
 import coop.cirrane.ledger.state.Overlay;
 import coop.cirrane.ledger.state.StateLog;
 import coop.cirrane.ledger.state.StateRoot;
 import coop.cirrane.ledger.state.Tip;
-import coop.cirrane.ledger.table.OpenedId;
 import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.ledger.table.StateKeys;
 import coop.cirrane.ledger.table.StateTable;
 import coop.cirrane.ledger.terms.BatchTerms;
 import coop.cirrane.ledger.terms.OpenProposals;
 import coop.cirrane.ledger.v1.RecentLeaders;
-import coop.cirrane.ledger.v1.Version1Rules;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -40,8 +36,6 @@ import java.util.Optional;
  * {@link #finish} adds what depends on the header.
  */
 final class BlockExecution {
-  private static final long ID_DELETION_INTERVAL_MS = 60_000;
-
   private final ChainState parent;
   private final Overlay overlay;
   private final int leaderIndex;
@@ -69,7 +63,7 @@ final class BlockExecution {
       int leaderIndex,
       long timestampMs,
       boolean isBoundary,
-      boolean isUpgrade,
+      Optional<Snapshot> upgradedSnapshot,
       NewBatch newBatch,
       BallotInputs ballots,
       List<Entry.Offense> offenses) {
@@ -85,7 +79,10 @@ final class BlockExecution {
     long expiryTimeMs = timestampMs;
     if (parent.epoch().isVersion1()) {
       leaders = parent.root.leaders().addBlock(leaderIndex, timestampMs);
-      expiryTimeMs = isUpgrade ? 0 : leaders.getExpiryTimeMs(parent.epoch().snapshot());
+      expiryTimeMs = leaders.getExpiryTimeMs(parent.epoch().snapshot());
+    }
+    if (upgradedSnapshot.isPresent()) {
+      expiryTimeMs = 0;
     }
     appender = new EntryLog.Appender(parent.root.entries(), parent.epoch().number(), timestampMs);
     evaluator = new OutcomeEvaluator(parent, overlay, appender, timestampMs, expiryTimeMs);
@@ -103,7 +100,7 @@ final class BlockExecution {
         newBatch.proposals.isEmpty()
             ? Optional.empty()
             : Optional.of(newBatch.writeRows(height, openedTerms));
-    nextSnapshot = isBoundary ? Optional.of(closeEpoch(isUpgrade)) : Optional.empty();
+    nextSnapshot = isBoundary ? Optional.of(closeEpoch(upgradedSnapshot)) : Optional.empty();
 
     StateLog.Extension extension = parent.root.log().appendSegment(overlay, height, timestampMs);
     logSegment = extension.segment();
@@ -113,7 +110,7 @@ final class BlockExecution {
             isBoundary ? RecentLeaders.EMPTY : leaders,
             isBoundary ? height : parent.root.boundaryHeight(),
             isBoundary ? List.of() : evaluator.pendingChanges.listChanges(),
-            timestampMs - timestampMs % ID_DELETION_INTERVAL_MS,
+            StateRoot.getIdFloorMs(timestampMs),
             extension.log());
   }
 
@@ -190,11 +187,8 @@ final class BlockExecution {
     }
   }
 
-  private Snapshot closeEpoch(boolean isUpgrade) {
-    Snapshot snapshot = evaluator.pendingChanges.getSnapshot();
-    if (isUpgrade) {
-      snapshot = Version1Rules.upgradeSnapshot(parent.context.genesis, snapshot);
-    }
+  private Snapshot closeEpoch(Optional<Snapshot> upgradedSnapshot) {
+    Snapshot snapshot = upgradedSnapshot.orElseGet(evaluator.pendingChanges::getSnapshot);
     appender.appendEntry(new Entry.EpochChange(snapshot.hash()));
     overlay.updateRow(StateKeys.forSnapshot(), snapshot.encode());
     return snapshot;
@@ -261,34 +255,14 @@ final class BlockExecution {
   private List<StateChange> listStateChanges(
       BlockHeader header, ChainState state, List<BatchSummary> spilled) {
     StateTable table = parent.context.table;
-    List<StateChange> changes = new ArrayList<>(overlay.getRows().size() + 16);
-    if (root.idFloorMs() > parent.root.idFloorMs()) {
-      changes.add(
-          table.createDeleteRange(
-              StateKeys.forOpenedId(OpenedId.createFirst(parent.root.idFloorMs())),
-              StateKeys.forOpenedId(OpenedId.createFirst(root.idFloorMs()))));
-    }
-    for (Map.Entry<byte[], Overlay.Row> row : overlay.getRows().entrySet()) {
-      byte[] value = row.getValue().getValue();
-      changes.add(
-          value == null ? table.createDelete(row.getKey()) : table.createPut(row.getKey(), value));
-    }
-    for (OpenedId id : overlay.getOpenedIds()) {
-      if (!OpenedList.isNear(id.deadlineMs(), timestampMs)) {
-        changes.add(OpenedList.createIndexRow(table, id));
-      }
-    }
+    List<StateChange> changes =
+        new Tip(header, root).listChanges(table, parent.root, overlay, logSegment);
     changes.addAll(OpenIndex.listChanges(parent, state, previousBatches, spilled));
     removedHeights.forEach(
         removed -> changes.add(table.createDelete(StateKeys.forImportedBlock(removed))));
-    for (long old = parent.root.log().storedHeight(); old < root.log().storedHeight(); old++) {
-      changes.add(table.createDelete(StateKeys.forLogSegment(old)));
-    }
     if (needsHistoryCheck) {
       changes.add(table.createPut(StateKeys.forUncheckedBlock(height), new byte[] {1}));
     }
-    changes.add(table.createPut(StateKeys.forLogSegment(height), logSegment));
-    changes.add(table.createPut(StateKeys.forTip(), new Tip(header, root).encode()));
     return Collections.unmodifiableList(changes);
   }
 }

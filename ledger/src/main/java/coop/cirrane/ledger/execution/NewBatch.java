@@ -97,7 +97,7 @@ final class NewBatch {
       return Optional.of("the block holds MAX_GOVERNANCE_PROPOSALS_PER_BLOCK governance proposals");
     }
     Optional<Rejection> rejection =
-        ProposalRules.checkProposal(parent, signed, timestampMs)
+        ProposalRules.checkProposal(parent.epoch(), parent.overlay, signed, timestampMs)
             .or(() -> admissions.checkProposal(signed, timestampMs));
     if (rejection.isPresent()) {
       return rejection.map(Rejection::message);

@@ -51,20 +51,11 @@ record ProposalApplier(
                 ByteBuffer.wrap(change.value().getBytes(StandardCharsets.UTF_8)));
       }
       Optional<String> refusal =
-          admissions
-              .checkSubjects(changes, openingEpoch)
-              .or(
-                  () ->
-                      pendingChanges.checkDominance(
-                          changes, () -> overlay.getEpoch(openingEpoch).snapshot()))
-              .or(
-                  () ->
-                      pendingChanges.applyChanges(
-                          changes, index -> slots[index].previous.version()));
+          admissions.applyConditions(
+              pendingChanges, changes, openingEpoch, index -> slots[index].previous.version());
       if (refusal.isPresent()) {
         return new Result(refusal.get(), 0, List.of(), -1);
       }
-      admissions.recordAdmissions(changes);
     }
     OptionalLong effectiveMs = proposal.effectiveMs();
     for (Slot slot : slots) {

@@ -7,14 +7,17 @@ import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.block.UpgradeConsent;
 import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.RulesVersion;
+import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.epoch.UnsupportedRulesException;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -156,33 +159,77 @@ public final class StateMachine implements Ledger {
       throw new InvalidBlockException(error.get());
     }
     BlockBody body;
+    Optional<Snapshot> upgradedSnapshot;
     try {
-      body = block.getBody();
+      Optional<UpgradeConsent> consent = findConsent(block);
+      if (consent.isPresent() && !consent.get().hasRequiredWeight(state.epoch())) {
+        throw new InvalidBlockException("the consent to the upgrade lacks the required weight");
+      }
+      body = consent.isPresent() ? BlockBody.EMPTY : block.getBody();
+      upgradedSnapshot =
+          consent.isPresent()
+              ? Optional.of(createVersion4Snapshot(state))
+              : findVersion2Snapshot(state)
+                  .filter(snapshot -> snapshot.hash().equals(header.nextSnapshotHash()));
     } catch (DecodingException e) {
       throw new InvalidBlockException("the body is malformed: " + e.getMessage());
     }
-    boolean isUpgrade =
-        state.needsUpgrade()
-            && header.closesEpoch()
-            && header
-                .nextSnapshotHash()
-                .equals(
-                    Version1Rules.upgradeSnapshot(
-                            state.context.genesis, state.copyPendingChanges().getSnapshot())
-                        .hash());
     BlockAssembler assembler =
         new BlockAssembler(
-            state, header.view(), header.leaderIndex(), header.timestampMs(), isUpgrade);
+            state, header.view(), header.leaderIndex(), header.timestampMs(), upgradedSnapshot);
     assembler.admitBody(body);
     return assembler;
   }
 
   @Override
   public BlockBuilder startBlock(LedgerState parent, long view, int leaderIndex, long timestampMs) {
+    ChainState state = checkParent(parent, leaderIndex, timestampMs);
+    return new BlockAssembler(state, view, leaderIndex, timestampMs, findVersion2Snapshot(state));
+  }
+
+  /** Builds the boundary block that ends rules versions 1 to 3. Checks no signature. */
+  public ExecutedBlock buildUpgrade(
+      LedgerState parent, long view, int leaderIndex, long timestampMs, UpgradeConsent consent) {
+    ChainState state = checkParent(parent, leaderIndex, timestampMs);
+    checkArgument(consent.hasRequiredWeight(state.epoch()), "consent lacks the required weight");
+    return new BlockAssembler(
+            state, view, leaderIndex, timestampMs, Optional.of(createVersion4Snapshot(state)))
+        .buildUpgrade(consent);
+  }
+
+  private Optional<UpgradeConsent> findConsent(Block block) {
+    return getContext().latestRulesVersion >= RulesVersion.FOURTH
+            && block.hasParts()
+            && block.getParts().size() == 1
+            && block.getParts().getFirst() instanceof BodyPart.Upgrade(UpgradeConsent consent)
+        ? Optional.of(consent)
+        : Optional.empty();
+  }
+
+  private static Optional<Snapshot> findVersion2Snapshot(ChainState state) {
+    return state.needsUpgrade()
+        ? Optional.of(
+            Version1Rules.upgradeSnapshot(
+                state.context.genesis, state.copyPendingChanges().getSnapshot()))
+        : Optional.empty();
+  }
+
+  private static Snapshot createVersion4Snapshot(ChainState state) {
+    Snapshot next =
+        findVersion2Snapshot(state).orElseGet(() -> state.copyPendingChanges().getSnapshot());
+    return new Snapshot(
+        Math.max(next.rulesVersion(), RulesVersion.FOURTH),
+        next.epoch(),
+        next.members(),
+        next.nodes(),
+        next.charter());
+  }
+
+  private ChainState checkParent(LedgerState parent, int leaderIndex, long timestampMs) {
     ChainState state = checkCurrent(parent);
     Optional<String> error = checkPosition(state, leaderIndex, timestampMs);
     checkArgument(error.isEmpty(), "%s", error.orElse(""));
-    return new BlockAssembler(state, view, leaderIndex, timestampMs, state.needsUpgrade());
+    return state;
   }
 
   private static Optional<String> checkPosition(
@@ -213,7 +260,9 @@ public final class StateMachine implements Ledger {
   @Override
   public boolean verifySignatures(Epoch epoch, Block block) {
     try {
-      return verifyInputs(epoch, block.getBody());
+      return findConsent(block)
+          .map(consent -> consent.verify(getContext().scheme, epoch))
+          .orElseGet(() -> verifyInputs(epoch, block.getBody()));
     } catch (DecodingException e) {
       return false;
     }

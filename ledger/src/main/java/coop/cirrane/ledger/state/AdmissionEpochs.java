@@ -3,11 +3,13 @@ package coop.cirrane.ledger.state;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.KeyChange;
+import coop.cirrane.ledger.governance.PendingChanges;
 import coop.cirrane.ledger.governance.Subject;
 import coop.cirrane.ledger.table.StateKeys;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -18,8 +20,30 @@ public record AdmissionEpochs(Overlay overlay, Epoch epoch) {
   /** An epoch is -1 if the state knows no such admission. */
   private record Row(long lastEpoch, long previousEpoch) {}
 
+  /**
+   * Queues the snapshot edits of an approved proposal and records its admissions, or changes
+   * nothing and returns why it is superseded. See {@link PendingChanges#applyChanges}.
+   */
+  public Optional<String> applyConditions(
+      PendingChanges pendingChanges,
+      List<KeyChange> changes,
+      long openingEpoch,
+      IntToLongFunction getKeyVersion) {
+    Optional<String> refusal =
+        checkSubjects(changes, openingEpoch)
+            .or(
+                () ->
+                    pendingChanges.checkDominance(
+                        changes, () -> overlay.getEpoch(openingEpoch).snapshot()))
+            .or(() -> pendingChanges.applyChanges(changes, getKeyVersion));
+    if (refusal.isEmpty()) {
+      recordAdmissions(changes);
+    }
+    return refusal;
+  }
+
   /** Returns why a proposal that was opened in {@code openingEpoch} is superseded, if it is. */
-  public Optional<String> checkSubjects(List<KeyChange> changes, long openingEpoch) {
+  private Optional<String> checkSubjects(List<KeyChange> changes, long openingEpoch) {
     return streamChanges(changes)
         .flatMap(change -> findReplacedSubject(change, openingEpoch).stream())
         .findFirst()
@@ -34,7 +58,7 @@ public record AdmissionEpochs(Overlay overlay, Epoch epoch) {
     return readRow(subject).lastEpoch >= openingEpoch;
   }
 
-  public void recordAdmissions(List<KeyChange> appliedChanges) {
+  private void recordAdmissions(List<KeyChange> appliedChanges) {
     streamChanges(appliedChanges)
         .flatMap(change -> Subject.findSubject(change).filter(Subject::isAdded).stream())
         .forEachOrdered(this::recordAdmission);

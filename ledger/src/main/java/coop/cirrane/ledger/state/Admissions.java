@@ -21,6 +21,7 @@ import coop.cirrane.ledger.v1.Version1Rules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Applies the quotas to the inputs of one child of a state. */
 public final class Admissions {
@@ -28,14 +29,27 @@ public final class Admissions {
   private static final int LARGE_PROPOSAL_COST = Limits.MAX_VALUE_BYTES + 2_048;
 
   private final Epoch epoch;
-  private final BatchIndex batches;
+  private final Function<Scope, OpenUsage.Count> getUsage;
+  private final int storedBatchCount;
+  private final int columnByteCount;
   private final OpenLimits limits;
   private final ByteBudgets budgets;
 
-  public Admissions(Epoch epoch, BatchIndex batches, Overlay parentOverlay) {
+  /**
+   * @param storedBatchCount the batches in the state, which only rules version 1 limits
+   * @param columnByteCount what each proposal is charged for its ballots
+   */
+  public Admissions(
+      Epoch epoch,
+      Function<Scope, OpenUsage.Count> getUsage,
+      int storedBatchCount,
+      int columnByteCount,
+      Overlay parentOverlay) {
     this.epoch = epoch;
-    this.batches = batches;
-    limits = new OpenLimits(epoch, batches.usage()::getCount);
+    this.getUsage = getUsage;
+    this.storedBatchCount = storedBatchCount;
+    this.columnByteCount = columnByteCount;
+    limits = new OpenLimits(epoch, getUsage);
     byte[] row = parentOverlay.getState(StateKeys.forBudgets());
     budgets = row == null ? new ByteBudgets() : ByteReader.decode(row, ByteBudgets::read);
   }
@@ -60,12 +74,12 @@ public final class Admissions {
   }
 
   private Optional<Rejection> checkVersion1Capacity(Scope member) {
-    OpenUsage.Count count = batches.usage().getCount(member);
+    OpenUsage.Count count = getUsage.apply(member);
     return Version1Rules.hasCapacity(
             limits.getProposalCount(member),
             count.batchCount(),
             limits.getProposalCount(Scope.ALL),
-            batches.byHeight().size())
+            storedBatchCount)
         ? Optional.empty()
         : ProposalRules.reject(
             Rejection.Code.OVERLOADED, "the open proposals are at a limit of rules version 1");
@@ -100,7 +114,7 @@ public final class Admissions {
     }
   }
 
-  QuotaStatus createStatus(long timestampMs) {
+  public QuotaStatus createStatus(long timestampMs) {
     if (epoch.isVersion1()) {
       return new QuotaStatus(0, 0, 0, List.of());
     }
@@ -120,7 +134,7 @@ public final class Admissions {
         Iterables.concat(
             Lists.transform(epoch.types(), ProposalType::name), List.of(OpenUsage.MIXED_TYPE))) {
       Scope scope = new Scope(memberId, type);
-      OpenUsage.Count count = batches.usage().getCount(scope);
+      OpenUsage.Count count = getUsage.apply(scope);
       if (count.proposalCount() > 0) {
         open.add(new QuotaStatus.Open(type, count.proposalCount(), count.batchCount()));
         limits.checkProposal(scope).map(Rejection::message).ifPresent(refusals::add);
@@ -137,7 +151,9 @@ public final class Admissions {
     return epoch.snapshot().charter().orElseThrow().quotas();
   }
 
-  private static int getCost(SignedProposal signed) {
-    return LedgerLimits.getByteCount(signed) + ByteBudgets.OVERHEAD_BYTES_PER_PROPOSAL;
+  private int getCost(SignedProposal signed) {
+    return LedgerLimits.getByteCount(signed)
+        + ByteBudgets.OVERHEAD_BYTES_PER_PROPOSAL
+        + columnByteCount;
   }
 }

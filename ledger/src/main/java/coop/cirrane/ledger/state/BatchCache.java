@@ -85,7 +85,7 @@ public final class BatchCache {
   }
 
   /** Forgets a batch that has left the state. */
-  synchronized void removeBatch(BatchContents batch) {
+  public synchronized void removeBatch(BatchContents batch) {
     Pages pages = pagesByBatch.remove(batch);
     if (pages != null) {
       pageStore.free(pages.indexes);
@@ -95,7 +95,7 @@ public final class BatchCache {
   }
 
   /** Frees the pages that are too old at the time of a final block. */
-  synchronized void advanceTime(long blockTimestampMs) {
+  public synchronized void advanceTime(long blockTimestampMs) {
     timestampMs = blockTimestampMs;
     while (!pagesByBatch.isEmpty()
         && pagesByBatch.firstEntry().getValue().writtenMs < timestampMs - MAX_PROPOSAL_AGE_MS) {

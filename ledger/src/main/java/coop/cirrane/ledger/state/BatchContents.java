@@ -42,7 +42,7 @@ public final class BatchContents implements PackedBatch {
   private volatile @Nullable List<SignedProposal> pendingProposals;
 
   /** Creates the contents of a final batch, of which nothing is in memory. */
-  BatchContents(StateContext context, BlockHeader header, Digest hash) {
+  public BatchContents(StateContext context, BlockHeader header, Digest hash) {
     this.context = context;
     this.header = header;
     this.hash = hash;
@@ -57,13 +57,13 @@ public final class BatchContents implements PackedBatch {
   }
 
   /** Moves the proposals out of the heap. Requires that the store holds the opening block. */
-  void pack() {
+  public void pack() {
     context.batchCache.putProposals(this, getTerms(), Objects.requireNonNull(pendingProposals));
     pendingProposals = null;
   }
 
   /** Requires that the batch has a terms row, or that execution no longer needs the terms. */
-  void allowEviction() {
+  public void allowEviction() {
     BatchTerms loaded = terms;
     if (loaded != null) {
       context.batchCache.allowEviction(this, loaded);

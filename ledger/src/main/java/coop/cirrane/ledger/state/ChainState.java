@@ -10,7 +10,6 @@ import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
-import coop.cirrane.core.epoch.MemberInfo;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.evidence.Evidence;
@@ -25,7 +24,6 @@ import coop.cirrane.ledger.OpenBatch;
 import coop.cirrane.ledger.OpenPosition;
 import coop.cirrane.ledger.Rejection;
 import coop.cirrane.ledger.governance.PendingChanges;
-import coop.cirrane.ledger.governance.Subject;
 import coop.cirrane.ledger.table.KeyValue;
 import coop.cirrane.ledger.table.OpenedId;
 import coop.cirrane.ledger.table.StateKeys;
@@ -184,7 +182,7 @@ public final class ChainState implements LedgerState {
       return ProposalRules.reject(
           Rejection.Code.DUPLICATE, "proposal %s is already open", proposal.id());
     }
-    return ProposalRules.checkProposal(this, proposal, blockTimeMs)
+    return ProposalRules.checkProposal(epoch, overlay, proposal, blockTimeMs)
         .or(() -> getAdmissions().checkProposal(proposal, blockTimeMs));
   }
 
@@ -202,7 +200,7 @@ public final class ChainState implements LedgerState {
 
   /** Returns the quotas for one child block to charge. */
   public Admissions createAdmissions() {
-    return new Admissions(epoch, batches, overlay);
+    return new Admissions(epoch, batches.usage()::getCount, batches.byHeight().size(), 0, overlay);
   }
 
   @Override
@@ -216,28 +214,11 @@ public final class ChainState implements LedgerState {
       return ProposalRules.reject(Rejection.Code.NOT_OPEN, "proposal %s is not open", proposalId);
     }
     BatchSummary batch = location.get().batch;
-    String memberId = location.get().memberId;
-    if (!epoch
-        .snapshot()
-        .findMember(memberId)
-        .map(MemberInfo::key)
-        .equals(Optional.of(withdrawal.memberKey()))) {
-      return ProposalRules.reject(
-          Rejection.Code.NOT_OPEN,
-          "member_key %s is not the current key of member %s, which signed proposal %s",
-          withdrawal.memberKey(),
-          memberId,
-          proposalId);
-    }
-    // A successor enters the snapshot only at a boundary.
-    if (batch.header().epoch() < epoch.number()
-        && new AdmissionEpochs(overlay, epoch)
-            .isAddedSince(new Subject(memberId, true, false), batch.header().epoch())) {
-      return ProposalRules.reject(
-          Rejection.Code.NOT_OPEN,
-          "member %s was added after proposal %s was opened",
-          memberId,
-          proposalId);
+    Optional<Rejection> rejection =
+        ProposalRules.checkWithdrawalKey(
+            epoch, overlay, withdrawal, location.get().memberId, batch.header().epoch());
+    if (rejection.isPresent()) {
+      return rejection;
     }
     return isVoid(batch)
         ? ProposalRules.reject(
@@ -331,7 +312,7 @@ public final class ChainState implements LedgerState {
 
   @Override
   public boolean hasOffense(String nodeId) {
-    return context.offenders.hasOffense(this, nodeId);
+    return context.offenders.hasOffense(epoch, overlay, nodeId);
   }
 
   @Override

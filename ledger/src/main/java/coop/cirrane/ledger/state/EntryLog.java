@@ -68,7 +68,13 @@ public record EntryLog(long size, Digest lastHash, List<Digest> peaks) implement
     public Entry appendEntry(Entry.Content content) {
       Entry entry = new Entry(size, lastHash, epoch, timestampMs, content);
       entries.add(entry);
-      lastHash = MerkleHashes.hashLeaf(entry, leafWriter);
+      appendLeaf(entry);
+      return entry;
+    }
+
+    /** Appends any leaf, for a log of other things than entries. */
+    public void appendLeaf(Encodable leaf) {
+      lastHash = MerkleHashes.hashLeaf(leaf, leafWriter);
       Digest hash = lastHash;
       int level = 0;
       nodes.add(new MerkleNode(level, size, hash));
@@ -79,7 +85,6 @@ public record EntryLog(long size, Digest lastHash, List<Digest> peaks) implement
       }
       peaks.add(hash);
       size++;
-      return entry;
     }
 
     public EntryLog toLog() {

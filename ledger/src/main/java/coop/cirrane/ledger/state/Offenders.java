@@ -4,10 +4,12 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.epoch.SnapshotChange;
 import coop.cirrane.core.evidence.OffenseKind;
+import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.table.StateKeys;
 import java.util.List;
 import java.util.NavigableSet;
@@ -17,15 +19,25 @@ import java.util.TreeSet;
  * Tells whether a recorded offense is that of the node that has the offender's ID now. The state
  * rows name only the ID, which a new node can take once the offender is removed.
  */
-final class Offenders {
+public final class Offenders {
   private static final int MAX_CACHED_RESULT_COUNT = 4_096;
+
+  private final LedgerStore store;
+
+  Offenders(LedgerStore store) {
+    this.store = store;
+  }
+
+  private record State(Epoch epoch, Overlay overlay) {}
 
   private record Query(String nodeId, long offenseEpoch, Digest currentSnapshotHash) {}
 
   private final Cache<Query, Boolean> results =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_CACHED_RESULT_COUNT).build();
 
-  boolean hasOffense(ChainState state, String nodeId) {
+  /** {@code epoch} is that of the block after {@code overlay}. */
+  public boolean hasOffense(Epoch epoch, Overlay overlay, String nodeId) {
+    State state = new State(epoch, overlay);
     if (state.overlay.getState(StateKeys.forOffender(nodeId)) == null) {
       return false;
     }
@@ -48,7 +60,7 @@ final class Offenders {
    * Returns whether the offender is the last node that had its ID. A key rotation keeps a node's
    * identity, and so does a return with one of its last signing keys.
    */
-  private static boolean isSameNode(ChainState state, Query query) {
+  private boolean isSameNode(State state, Query query) {
     Snapshot snapshot = getSnapshot(state, query.offenseEpoch);
     NodeInfo offender = snapshot.getNode(snapshot.indexOf(query.nodeId));
     boolean isInSnapshot = true;
@@ -74,10 +86,8 @@ final class Offenders {
   /**
    * Returns the changes that ended an epoch. The store lacks those of a boundary that is not final.
    */
-  private static List<SnapshotChange> listChanges(ChainState state, long epochNumber) {
-    return state
-        .context
-        .store
+  private List<SnapshotChange> listChanges(State state, long epochNumber) {
+    return store
         .findTransition(epochNumber)
         .map(EpochTransition::changes)
         .orElseGet(
@@ -86,7 +96,7 @@ final class Offenders {
                     getSnapshot(state, epochNumber), getSnapshot(state, epochNumber + 1)));
   }
 
-  private static Snapshot getSnapshot(ChainState state, long epochNumber) {
+  private static Snapshot getSnapshot(State state, long epochNumber) {
     return (epochNumber == state.epoch().number()
             ? state.epoch()
             : state.overlay.getEpoch(epochNumber))

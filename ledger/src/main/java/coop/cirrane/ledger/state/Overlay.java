@@ -215,7 +215,7 @@ public final class Overlay implements StateReader {
   }
 
   /** Requires that the proposal's deadline is not before this state's time. */
-  boolean hasOpened(OpenedId id) {
+  public boolean hasOpened(OpenedId id) {
     for (Overlay layer = this; layer.isPending(); layer = layer.getParent()) {
       if (layer.openedIds.contains(id)) {
         return true;

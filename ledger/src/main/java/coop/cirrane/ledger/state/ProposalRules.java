@@ -4,14 +4,18 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.errorprone.annotations.FormatMethod;
 import coop.cirrane.core.Limits;
+import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.MemberInfo;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.ledger.Rejection;
 import coop.cirrane.ledger.governance.Governance;
+import coop.cirrane.ledger.governance.Subject;
+import coop.cirrane.ledger.table.OpenedId;
 import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -57,9 +61,9 @@ public final class ProposalRules {
     return Optional.empty();
   }
 
-  /** Checks everything except the quotas. */
+  /** Checks everything except the quotas. {@code overlay} is that of the parent block. */
   public static Optional<Rejection> checkProposal(
-      ChainState state, SignedProposal signed, long timestampMs) {
+      Epoch epoch, Overlay overlay, SignedProposal signed, long timestampMs) {
     Proposal proposal = signed.proposal();
     if (proposal.deadlineMs() < timestampMs) {
       return reject(
@@ -68,7 +72,7 @@ public final class ProposalRules {
           proposal.deadlineMs(),
           timestampMs);
     }
-    if (state.containsProposal(signed)) {
+    if (overlay.hasOpened(OpenedId.of(signed))) {
       return reject(Rejection.Code.DUPLICATE, "the chain already holds proposal %s", signed.id());
     }
     if (proposal.deadlineMs() - timestampMs > Limits.MAX_DEADLINE_INTERVAL_MS) {
@@ -79,7 +83,7 @@ public final class ProposalRules {
           Limits.MAX_DEADLINE_INTERVAL_MS,
           timestampMs);
     }
-    Optional<MemberInfo> member = state.epoch().snapshot().findMember(proposal.memberId());
+    Optional<MemberInfo> member = epoch.snapshot().findMember(proposal.memberId());
     if (member.isEmpty()) {
       return reject(Rejection.Code.UNKNOWN_MEMBER, "unknown member_id %s", proposal.memberId());
     }
@@ -89,24 +93,52 @@ public final class ProposalRules {
           "member_key %s is not the key of member %s in epoch %s",
           proposal.memberKey(),
           proposal.memberId(),
-          state.epoch().number());
+          epoch.number());
     }
-    if (proposal.isExtended() && state.epoch().isVersion1()) {
+    if (proposal.isExtended() && epoch.isVersion1()) {
       return reject(
           Rejection.Code.UNAVAILABLE,
           "several changes, a rationale and an effective time need rules version 2, but epoch %s has version 1",
-          state.epoch().number());
+          epoch.number());
     }
     for (String type : proposal.types()) {
-      if (state.epoch().findType(type).isEmpty()) {
+      if (epoch.findType(type).isEmpty()) {
         return reject(Rejection.Code.UNKNOWN_TYPE, "unknown type %s", type);
       }
     }
-    return checkValue(proposal, state.epoch().rulesVersion());
+    return checkValue(proposal, epoch.rulesVersion());
+  }
+
+  /** Returns why the withdrawal's key cannot withdraw an open proposal of {@code memberId}. */
+  public static Optional<Rejection> checkWithdrawalKey(
+      Epoch epoch, Overlay overlay, Withdrawal withdrawal, String memberId, long openingEpoch) {
+    if (!epoch
+        .snapshot()
+        .findMember(memberId)
+        .map(MemberInfo::key)
+        .equals(Optional.of(withdrawal.memberKey()))) {
+      return reject(
+          Rejection.Code.NOT_OPEN,
+          "member_key %s is not the current key of member %s, which signed proposal %s",
+          withdrawal.memberKey(),
+          memberId,
+          withdrawal.proposalId());
+    }
+    // A successor enters the snapshot only at a boundary.
+    if (openingEpoch < epoch.number()
+        && new AdmissionEpochs(overlay, epoch)
+            .isAddedSince(new Subject(memberId, true, false), openingEpoch)) {
+      return reject(
+          Rejection.Code.NOT_OPEN,
+          "member %s was added after proposal %s was opened",
+          memberId,
+          withdrawal.proposalId());
+    }
+    return Optional.empty();
   }
 
   @FormatMethod
-  static Optional<Rejection> reject(
+  public static Optional<Rejection> reject(
       Rejection.Code code, String format, @Nullable Object... arguments) {
     return Optional.of(new Rejection(code, String.format(Locale.ROOT, format, arguments)));
   }

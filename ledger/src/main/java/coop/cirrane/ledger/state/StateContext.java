@@ -30,7 +30,7 @@ public final class StateContext {
   public final OpenedIndex openedIndex;
   final VersionCache versionCache;
   final SummaryIndex summaryIndex;
-  final Offenders offenders = new Offenders();
+  public final Offenders offenders;
   public final MemoryLimits limits;
   public final BatchCache batchCache;
   public final TallyCache tallyCache;
@@ -66,11 +66,12 @@ public final class StateContext {
     summaryIndex = new SummaryIndex(table, limits.summaryByteCount());
     batchCache = new BatchCache(limits);
     tallyCache = new TallyCache(table, limits.tallyByteCount());
+    offenders = new Offenders(store);
     epochs = new EpochHistory(genesis, store);
   }
 
   /** Returns a final block from the history or from a checkpoint's rows. Thread-safe. */
-  Optional<Block> findStoredBlock(long height, Digest hash) {
+  public Optional<Block> findStoredBlock(long height, Digest hash) {
     return store
         .findBlock(height)
         .filter(stored -> stored.hash().equals(hash))

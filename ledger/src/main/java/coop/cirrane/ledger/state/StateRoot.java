@@ -25,7 +25,14 @@ public record StateRoot(
     long idFloorMs,
     StateLog log)
     implements Encodable {
-  static StateRoot createInitial(Digest ledgerId) {
+  private static final long ID_DELETION_INTERVAL_MS = 60_000;
+
+  /** Returns {@link #idFloorMs} after a block with the time {@code timestampMs}. */
+  public static long getIdFloorMs(long timestampMs) {
+    return timestampMs - timestampMs % ID_DELETION_INTERVAL_MS;
+  }
+
+  public static StateRoot createInitial(Digest ledgerId) {
     return new StateRoot(
         new EntryLog(0, ledgerId, List.of()), RecentLeaders.EMPTY, 0, List.of(), 0, StateLog.EMPTY);
   }

@@ -6,9 +6,14 @@ import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Encodable;
+import coop.cirrane.ledger.table.OpenedId;
+import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.ledger.table.StateKeys;
 import coop.cirrane.ledger.table.StateReader;
 import coop.cirrane.ledger.table.StateTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** The row that names the last applied block. */
@@ -31,6 +36,34 @@ public record Tip(BlockHeader header, StateRoot root) implements Encodable {
         "state root does not match stateHash at height %s",
         tip.header.height());
     return tip;
+  }
+
+  /** Returns the writes of this tip's block: its hashed rows, and what follows from them. */
+  public List<StateChange> listChanges(
+      StateTable table, StateRoot parentRoot, Overlay overlay, byte[] logSegment) {
+    List<StateChange> changes = new ArrayList<>(overlay.getRows().size() + 16);
+    if (root.idFloorMs() > parentRoot.idFloorMs()) {
+      changes.add(
+          table.createDeleteRange(
+              StateKeys.forOpenedId(OpenedId.createFirst(parentRoot.idFloorMs())),
+              StateKeys.forOpenedId(OpenedId.createFirst(root.idFloorMs()))));
+    }
+    for (Map.Entry<byte[], Overlay.Row> row : overlay.getRows().entrySet()) {
+      byte[] value = row.getValue().getValue();
+      changes.add(
+          value == null ? table.createDelete(row.getKey()) : table.createPut(row.getKey(), value));
+    }
+    for (OpenedId id : overlay.getOpenedIds()) {
+      if (!OpenedList.isNear(id.deadlineMs(), header.timestampMs())) {
+        changes.add(OpenedList.createIndexRow(table, id));
+      }
+    }
+    for (long old = parentRoot.log().storedHeight(); old < root.log().storedHeight(); old++) {
+      changes.add(table.createDelete(StateKeys.forLogSegment(old)));
+    }
+    changes.add(table.createPut(StateKeys.forLogSegment(header.height()), logSegment));
+    changes.add(table.createPut(StateKeys.forTip(), encode()));
+    return changes;
   }
 
   @Override

@@ -1,16 +1,20 @@
 package coop.cirrane.ledger.table;
 
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.evidence.OffenseKind;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.Optional;
 
 /**
  * The key layout of the state table. Rows from {@link #forCommittedStart} to {@link
  * #forCommittedEnd} are covered by the {@link StateLog}. The others follow from those or from the
- * tip's header.
+ * tip's header. {@link EngineKeys} has the further rows of rules version 4.
  */
 public final class StateKeys {
   private static final byte TIP = 0x01;
@@ -45,7 +49,7 @@ public final class StateKeys {
   }
 
   public static byte[] forCommittedEnd() {
-    return new byte[] {0x20};
+    return new byte[] {0x30};
   }
 
   private StateKeys() {}
@@ -198,6 +202,30 @@ public final class StateKeys {
 
   public static byte[] forSnapshot() {
     return new byte[] {SNAPSHOT};
+  }
+
+  /** Returns whether only rules versions 1 to 3 use the hashed row, and it holds no value. */
+  public static boolean isLegacyBallotRow(byte[] key) {
+    return switch (key[0]) {
+      case BATCH, BALLOT_RECORDS, REJOIN, REJOIN_HEIGHT, SIGNER_BUDGETS, LATE_BALLOT_COUNT -> true;
+      case BUDGETS -> key.length > 1;
+      default -> false;
+    };
+  }
+
+  /** Returns the type and the key that {@link #forValue} encodes, or empty for another row. */
+  public static Optional<Map.Entry<String, String>> readValueKey(byte[] key) {
+    if (key[0] != VALUE) {
+      return Optional.empty();
+    }
+    ByteReader reader = new ByteReader(key);
+    reader.skipFixed(1);
+    String type = reader.readString(Limits.MAX_IDENTIFIER_LENGTH);
+    return Optional.of(
+        Map.entry(
+            type,
+            new String(
+                key, reader.getOffset(), reader.getRemainingCount(), StandardCharsets.UTF_8)));
   }
 
   /** Returns the least key above {@code key}. */

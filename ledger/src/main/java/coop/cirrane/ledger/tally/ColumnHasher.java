@@ -9,9 +9,9 @@ import java.util.function.IntFunction;
 
 /**
  * Maps a position of a table to {@link Entry.Decision#hashBallots} of its column. It is fastest in
- * ascending order. {@link TallyCache} reuses one instance.
+ * ascending order. An instance can be reused.
  */
-final class ColumnHasher implements IntFunction<Digest> {
+public final class ColumnHasher implements IntFunction<Digest> {
   private static final int SIDE = Tally.POSITIONS_PER_WORD;
 
   /** Transposing a word of every row costs about as much as reading this many columns singly. */
@@ -32,7 +32,7 @@ final class ColumnHasher implements IntFunction<Digest> {
   private long[] lastColumn = {};
   private Digest lastHash = Digest.ZERO;
 
-  void reset(long[] tableCells, int tableNodeCount, int tableWordCount, BitSet positions) {
+  public void reset(long[] tableCells, int tableNodeCount, int tableWordCount, BitSet positions) {
     cells = tableCells;
     wordCount = tableWordCount;
     requestedWords = Arrays.copyOf(positions.toLongArray(), Math.ceilDiv(wordCount, 2));

@@ -11,12 +11,20 @@ import org.jspecify.annotations.Nullable;
 public final class SignerBudgets {
   private final Snapshot snapshot;
   private final long timestampMs;
+  private final int tokensPerSecond;
 
   /** How far each signer is ahead of its rate. */
   private final int[] debtsMs;
 
   /** Reads the buckets as of {@code timestampMs}. Those of an earlier epoch's row are full. */
   public SignerBudgets(Snapshot snapshot, byte @Nullable [] row, long timestampMs) {
+    this(snapshot, row, timestampMs, BallotLimits.TOKENS_PER_SECOND);
+  }
+
+  /** {@code tokensPerSecond} is the rate of all signers together. */
+  public SignerBudgets(
+      Snapshot snapshot, byte @Nullable [] row, long timestampMs, int tokensPerSecond) {
+    this.tokensPerSecond = tokensPerSecond;
     this.snapshot = snapshot;
     this.timestampMs = timestampMs;
     debtsMs = new int[snapshot.nodeCount()];
@@ -35,7 +43,8 @@ public final class SignerBudgets {
 
   /** Takes the tokens, even beyond the burst, so that a record of any cost can be made. */
   public void takeTokens(int nodeIndex, int tokenCount) {
-    debtsMs[nodeIndex] += tokenCount * BallotLimits.getTokenIntervalMs(snapshot, nodeIndex);
+    debtsMs[nodeIndex] +=
+        tokenCount * BallotLimits.getTokenIntervalMs(snapshot, nodeIndex, tokensPerSecond);
   }
 
   public byte[] encodeRow() {

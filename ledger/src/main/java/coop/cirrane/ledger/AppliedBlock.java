@@ -1,0 +1,29 @@
+package coop.cirrane.ledger;
+
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.SnapshotChange;
+import coop.cirrane.ledger.table.MerkleNode;
+import coop.cirrane.ledger.table.StateChange;
+import java.util.List;
+
+/** What a store keeps of an executed block, under every rules version. */
+public interface AppliedBlock {
+  Block block();
+
+  /** Returns the epoch of the block itself. */
+  Epoch epoch();
+
+  /** Returns the entries that the block appends: decisions, offenses, then an epoch change. */
+  List<Entry> entries();
+
+  /** Returns the subtrees that the entries complete, the leaves included, in post-order. */
+  List<MerkleNode> merkleNodes();
+
+  /** Returns the edits that produce the next snapshot; empty unless this is a boundary block. */
+  List<SnapshotChange> snapshotChanges();
+
+  /** Returns the block's writes to the state table, in order. */
+  List<StateChange> stateChanges();
+}
