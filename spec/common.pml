@@ -39,6 +39,13 @@
 /* The next epoch reverses the weights, so its quorums need not intersect those of the first. */
 #define is_next_epoch_quorum(signers) is_ranked_quorum(signers, 3, 2, 1, 0)
 
-/* A property is a constant in the asserted expression, so that Spin's report names it. */
-#define declare_property(name) bool name = true
+/*
+ * A property is a constant in the asserted expression, so that Spin's report names it. If
+ * CHECKED_PROPERTY names one, the others are ignored, so the result does not depend on search order.
+ */
+#define declare_property(name) byte name = __COUNTER__ + 1
+#ifdef CHECKED_PROPERTY
+#define check_property(name, condition) assert(name && (name != CHECKED_PROPERTY || (condition)))
+#else
 #define check_property(name, condition) assert(name && (condition))
+#endif
