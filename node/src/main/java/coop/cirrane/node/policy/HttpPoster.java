@@ -30,12 +30,15 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.UnknownHostException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Date;
 import java.util.Deque;
 import java.util.List;
@@ -76,20 +79,29 @@ final class HttpPoster implements AutoCloseable {
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("webhook-resolver").daemon().factory());
 
-  /** The most recently used is first. The event loop owns these two. */
+  /** The most recently used is first. The event loop owns it and the following fields. */
   private final Deque<Connection> idleConnections = new ArrayDeque<>();
 
   private @Nullable SslContext tls;
+  private byte[] trustedPem = new byte[0];
 
-  /** {@code retryAfterMs} is 0 without a valid {@code Retry-After} header. */
-  record Response(int status, long retryAfterMs, byte[] body) {}
+  /**
+   * @param retryAfterMs 0 without a valid {@code Retry-After} header
+   * @param isResent whether the server may have answered an earlier attempt, whose response is lost
+   */
+  record Response(int status, long retryAfterMs, byte[] body, boolean isResent) {}
 
   private record Exchange(
       byte[] body,
       boolean isIdempotent,
       Optional<String> token,
       int timeoutMs,
-      CompletableFuture<Response> response) {}
+      boolean isResent,
+      CompletableFuture<Response> response) {
+    Exchange createResend() {
+      return new Exchange(body, isIdempotent, token, timeoutMs, true, response);
+    }
+  }
 
   HttpPoster(EventLoop loop, URI url, Optional<Path> caFile) {
     this.loop = loop;
@@ -106,7 +118,8 @@ final class HttpPoster implements AutoCloseable {
    */
   CompletableFuture<Response> post(
       byte[] body, boolean isIdempotent, Optional<String> token, int timeoutMs) {
-    var exchange = new Exchange(body, isIdempotent, token, timeoutMs, new CompletableFuture<>());
+    var exchange =
+        new Exchange(body, isIdempotent, token, timeoutMs, false, new CompletableFuture<>());
     loop.execute(
         () -> {
           var timeout =
@@ -146,7 +159,7 @@ final class HttpPoster implements AutoCloseable {
                 loop.execute(() -> connect(addresses, exchange));
               }
             } catch (UnknownHostException e) {
-              exchange.response().completeExceptionally(e);
+              failConnect(exchange, e);
             }
           }
         });
@@ -155,13 +168,8 @@ final class HttpPoster implements AutoCloseable {
   /** Tries the addresses of the host in order. Each but the last gets a part of the timeout. */
   private void connect(List<InetAddress> addresses, Exchange exchange) {
     try {
-      if (isTls && tls == null) {
-        SslContextBuilder builder =
-            SslContextBuilder.forClient()
-                .sslProvider(SslProvider.OPENSSL)
-                .endpointIdentificationAlgorithm("HTTPS");
-        caFile.ifPresent(file -> builder.trustManager(file.toFile()));
-        tls = builder.build();
+      if (isTls) {
+        updateTlsContext();
       }
     } catch (IOException | IllegalArgumentException e) {
       exchange.response().completeExceptionally(e);
@@ -207,9 +215,42 @@ final class HttpPoster implements AutoCloseable {
           } else if (addresses.size() > 1 && !exchange.response().isDone()) {
             connect(addresses.subList(1, addresses.size()), exchange);
           } else {
-            exchange.response().completeExceptionally(connecting.cause());
+            failConnect(exchange, connecting.cause());
           }
         });
+  }
+
+  /** A caller takes a failed connect to mean that nothing was sent, which is false for a resend. */
+  private static void failConnect(Exchange exchange, Throwable cause) {
+    exchange
+        .response()
+        .completeExceptionally(
+            exchange.isResent()
+                ? new IOException(
+                    "the connection closed before a complete response, and a new one failed: "
+                        + cause)
+                : cause);
+  }
+
+  /** Follows {@link #caFile}, whose certificates are replaced before they expire. */
+  private void updateTlsContext() throws IOException {
+    byte[] pem = caFile.isPresent() ? Files.readAllBytes(caFile.get()) : new byte[0];
+    if (tls == null || !Arrays.equals(pem, trustedPem)) {
+      SslContextBuilder builder =
+          SslContextBuilder.forClient()
+              .sslProvider(SslProvider.OPENSSL)
+              .endpointIdentificationAlgorithm("HTTPS");
+      if (caFile.isPresent()) {
+        try {
+          builder.trustManager(new ByteArrayInputStream(pem));
+        } catch (IllegalArgumentException _) {
+          throw new IOException(
+              "webhook.ca_file " + caFile.get() + " holds no valid PEM certificate");
+        }
+      }
+      tls = builder.build();
+      trustedPem = pem;
+    }
   }
 
   /** The header holds seconds or a date. */
@@ -299,7 +340,8 @@ final class HttpPoster implements AutoCloseable {
                 new Response(
                     response.status().code(),
                     parseRetryAfterMs(response),
-                    ByteBufUtil.getBytes(response.content())));
+                    ByteBufUtil.getBytes(response.content()),
+                    exchange.isResent()));
       }
     }
 
@@ -320,7 +362,7 @@ final class HttpPoster implements AutoCloseable {
       idleConnections.remove(this);
       channel.close();
       if (exchange != null && isReused && exchange.isIdempotent()) {
-        resolveAndConnect(exchange);
+        resolveAndConnect(exchange.createResend());
       } else if (exchange != null) {
         exchange.response().completeExceptionally(cause);
       }

@@ -46,6 +46,9 @@ final class WebhookClient {
   /** The answers of one response, and the items that a later response will answer. */
   record Votes(Map<Digest, Action> answers, Set<Digest> laterIds) {}
 
+  /** {@code isResent} says that the response to an earlier attempt may be lost. */
+  record Reply(Votes votes, boolean isResent) {}
+
   /** The webhook has asked for a pause, so the request's content is not the cause. */
   static final class RetryAfterException extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -63,7 +66,7 @@ final class WebhookClient {
     this.endpoint = endpoint;
   }
 
-  CompletableFuture<Votes> requestVotes(WebhookRequest request) {
+  CompletableFuture<Reply> requestVotes(WebhookRequest request) {
     Optional<String> token;
     try {
       token = readToken();
@@ -78,7 +81,8 @@ final class WebhookClient {
             response -> {
               checkRetryAfter(response);
               try {
-                return parseVotes(response.status(), response.body());
+                return new Reply(
+                    parseVotes(response.status(), response.body()), response.isResent());
               } catch (IOException e) {
                 throw new UncheckedIOException(e);
               }

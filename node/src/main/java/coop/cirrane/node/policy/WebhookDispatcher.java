@@ -5,6 +5,7 @@ import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.node.policy.AwaitingBatch.State;
 import coop.cirrane.node.policy.FailedQuestions.Group;
+import coop.cirrane.node.policy.WebhookClient.Reply;
 import coop.cirrane.node.policy.WebhookClient.Votes;
 import coop.cirrane.node.policy.WebhookWindow.Kind;
 import coop.cirrane.node.policy.rules.RuleSet;
@@ -319,25 +320,28 @@ final class WebhookDispatcher {
     var _ =
         client
             .requestVotes(call.request)
-            .whenComplete((votes, failure) -> thread.execute(() -> onEnd(call, votes, failure)));
+            .whenComplete((reply, failure) -> thread.execute(() -> onEnd(call, reply, failure)));
   }
 
-  private void onEnd(Call call, @Nullable Votes votes, Throwable failure) {
+  private void onEnd(Call call, @Nullable Reply reply, Throwable failure) {
     if (isClosed) {
       return;
     }
     window.countRequest(call.kind, -1);
     runningByteCount -= call.request.body().length;
     if (call.kind == Kind.PROBE) {
-      window.onProbeEnd(call.startMs, votes == null);
+      window.onProbeEnd(call.startMs, reply == null);
     }
-    if (votes != null) {
-      onResponse(call, votes);
+    if (reply != null) {
+      if (reply.isResent()) {
+        pending.onResponseLost(call.request.questions());
+      }
+      onResponse(call, reply.votes());
     } else {
       onFailure(call, Throwables.getRootCause(failure));
     }
     if (call.kind == Kind.POLL) {
-      boolean isBusy = votes != null && !votes.answers().isEmpty();
+      boolean isBusy = reply != null && !reply.votes().answers().isEmpty();
       long intervalMs = isBusy ? BUSY_POLL_INTERVAL_MS : IDLE_POLL_INTERVAL_MS;
       thread.schedule(
           () -> {

@@ -11,7 +11,6 @@ import coop.cirrane.node.policy.rules.PolicyInput;
 import coop.cirrane.node.policy.rules.PolicyJson;
 import coop.cirrane.node.policy.rules.RuleSet;
 import coop.cirrane.node.policy.rules.Verdict;
-import coop.cirrane.node.policy.rules.WebhookEndpoint;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.ByteBufUtil;
@@ -66,9 +65,7 @@ final class WebhookRequestWriter {
     this.origin = origin;
     this.ledger = ledger;
     this.rules = rules;
-    includesCurrent =
-        rules.findWebhook().orElseThrow().currentValueUse()
-            != WebhookEndpoint.CurrentValueUse.NEVER;
+    includesCurrent = rules.findWebhook().orElseThrow().readsCurrentValue();
     try {
       json = Json.MAPPER.createGenerator((OutputStream) new ByteBufOutputStream(body));
     } catch (IOException e) {

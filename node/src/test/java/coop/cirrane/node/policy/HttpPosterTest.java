@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import coop.cirrane.node.TestCertificate;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -196,6 +197,15 @@ class HttpPosterTest {
       } else {
         assertThrows(IOException.class, () -> answerRequest(socket, OK));
         assertThrows(CompletionException.class, result::join);
+      }
+    }
+    if (isAccepted) {
+      Files.writeString(caFile, TestCertificate.generate(now.plusSeconds(3_600)).certificatePem());
+      var afterReplacement = post();
+      try (Socket socket =
+          tls.context().getSocketFactory().createSocket(server.accept(), null, true)) {
+        assertThrows(IOException.class, () -> answerRequest(socket, OK));
+        assertThrows(CompletionException.class, afterReplacement::join);
       }
     }
   }

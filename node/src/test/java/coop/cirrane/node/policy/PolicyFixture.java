@@ -93,6 +93,7 @@ final class PolicyFixture implements AutoCloseable {
       new PriorityQueue<>(
           Comparator.comparingLong(Timer::dueMs).thenComparingLong(Timer::sequence));
   private final Path directory;
+  long defaultExpectedVersion = Proposal.ANY_VERSION;
   private long elapsedMs;
   private long sequence;
 
@@ -196,11 +197,12 @@ final class PolicyFixture implements AutoCloseable {
         "key",
         value,
         chain.getTimeMs() + 3_600_000 + sequence++,
-        Proposal.ANY_VERSION);
+        defaultExpectedVersion);
   }
 
   List<SignedProposal> createProposals(int count) {
-    return Stream.generate(() -> createProposal(new KeyChange(TYPE, "key", "1")))
+    return Stream.generate(
+            () -> createProposal(new KeyChange(TYPE, "key", "1", defaultExpectedVersion)))
         .limit(count)
         .toList();
   }

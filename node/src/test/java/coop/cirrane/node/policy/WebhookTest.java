@@ -19,6 +19,7 @@ import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.KeyChange;
+import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.ledger.TestNetwork;
@@ -79,6 +80,7 @@ class WebhookTest {
     server.start();
     Files.writeString(directory.resolve("token"), "secret\n");
     fixture = new PolicyFixture(directory, createPolicy("timeout_ms: 60000"));
+    fixture.defaultExpectedVersion = 0;
   }
 
   @AfterEach
@@ -355,6 +357,7 @@ class WebhookTest {
   @Test
   void aPromiseStandsIfTheWebhookOmitsTheQuestionAfterARestart() throws Exception {
     fixture.reload(createPolicy("timeout_ms: 60000, reads_current_value: false"));
+    fixture.defaultExpectedVersion = Proposal.ANY_VERSION;
     SignedProposal proposal = fixture.commitProposal();
     answerAll(takeRequest(), "later");
     takePoll();
@@ -455,7 +458,7 @@ class WebhookTest {
 
   /** The lost response can have held {@code later} for the first change. */
   @Test
-  void knownIssueAKeptYesSurvivesTheCloseOfAReusedConnection() throws Exception {
+  void theCloseOfAReusedConnectionDiscardsAKeptYes() throws Exception {
     SignedProposal proposal = fixture.commitProposal(change("a", 0), change("b", 0));
     Request request = takeRequest();
     List<String> ids = request.listIds();
@@ -466,7 +469,7 @@ class WebhookTest {
     fixture.advanceTime(5_000);
     takeRequest().exchange().close();
     respond(takeRequest(), 200, Map.of(ids.get(1), "yes"));
-    assertEquals(Choice.YES, fixture.getBallot(proposal), "once this bug is fixed, expect BLANK");
+    assertEquals(Choice.BLANK, fixture.getBallot(proposal));
   }
 
   /** A webhook without a cache would answer {@code later} again, and revoke its other yes. */
@@ -608,6 +611,9 @@ class WebhookTest {
   @CsvSource({
     "1, '', set, -1, BLANK",
     "1, '', set, 1, YES",
+    "1, '', unset, -1, BLANK",
+    "1, '', unset, 0, YES",
+    "1, false, unset, -1, YES",
     "1, true, set, -1, BLANK",
     "2, '', set, 1, YES",
     "2, '', set, -1, BLANK",
@@ -648,7 +654,8 @@ class WebhookTest {
   }
 
   @Test
-  void knownIssueAVersion1WebhookApprovesTwoFirstValuesOfAKey() throws Exception {
+  void aVersion1WebhookDoesNotApproveUnversionedFirstValues() throws Exception {
+    fixture.defaultExpectedVersion = Proposal.ANY_VERSION;
     List<SignedProposal> proposals =
         List.of(fixture.createProposal(0, "100"), fixture.createProposal(0, "1000"));
     fixture.commitBatch(proposals);
@@ -656,15 +663,14 @@ class WebhookTest {
     assertEquals(List.of("null", "null"), request.body().findValuesAsText("current_value"));
     answerAll(request, "yes");
     assertEquals(
-        List.of(Choice.YES, Choice.YES),
-        Lists.transform(proposals, fixture::getBallot),
-        "once this bug is fixed, expect no yes without expected_version");
+        List.of(Choice.BLANK, Choice.BLANK), Lists.transform(proposals, fixture::getBallot));
+    assertEquals(2, fixture.listAwaiting().size());
   }
 
   @ParameterizedTest
   @CsvSource({"yes, YES", "abstain, ABSTAIN", "no, NO", "manual, BLANK", "later, BLANK"})
   void webhookJudgesEachOfSeveralChanges(String secondVote, Choice expected) throws Exception {
-    SignedProposal proposal = fixture.commitProposal(change("a", -1), change("b", -1));
+    SignedProposal proposal = fixture.commitProposal(change("a", 0), change("b", 0));
     Request request = takeRequest();
     assertEquals(List.of("a", "b"), request.body().findValuesAsText("key"));
     List<String> ids = request.listIds();
@@ -787,7 +793,7 @@ class WebhookTest {
       throws Exception {
     SignedProposal proposal =
         fixture.network.createProposal(
-            IntStream.range(0, changeCount).mapToObj(index -> change("k" + index, -1)).toList(),
+            IntStream.range(0, changeCount).mapToObj(index -> change("k" + index, 0)).toList(),
             "x".repeat(4_096),
             OptionalLong.empty(),
             fixture.chain.getTimeMs() + 60_000);
@@ -804,7 +810,7 @@ class WebhookTest {
     String value = '"' + "x".repeat(16_000) + '"';
     KeyChange[] changes = new KeyChange[300];
     for (int index = 0; index < changes.length; index++) {
-      changes[index] = change("k" + index, -1);
+      changes[index] = change("k" + index, 0);
       fixture.chain.approveProposals(
           fixture.createProposal(new KeyChange(PolicyFixture.TYPE, "k" + index, value)));
     }
@@ -1000,6 +1006,7 @@ class WebhookTest {
   /** Passes {@code count} proposals while the webhook fails, and lets it fail for another 11 s. */
   private List<SignedProposal> passUnansweredProposals(int count) throws Exception {
     fixture.reload(createPolicy("timeout_ms: 60000, reads_current_value: false"));
+    fixture.defaultExpectedVersion = Proposal.ANY_VERSION;
     List<SignedProposal> proposals = fixture.createProposals(count);
     fixture.commitBatch(proposals);
     proposals.forEach(proposal -> fixture.earlierValues.put(proposal.id(), Optional.empty()));
@@ -1080,6 +1087,7 @@ class WebhookTest {
   void aDamagedQuestionFileDoesNotPreventVoting() throws Exception {
     Files.write(directory.resolve(QuestionFile.FILE_NAME), new byte[] {1, 1, 0});
     fixture.reload(createPolicy("timeout_ms: 60000, reads_current_value: false"));
+    fixture.defaultExpectedVersion = Proposal.ANY_VERSION;
     fixture.restart();
     SignedProposal proposal = fixture.commitProposal();
     serveRequests(1_000);
@@ -1131,6 +1139,7 @@ class WebhookTest {
   @ValueSource(booleans = {false, true})
   void aBatchThatClosesDuringTheReplayGoesToTheWebhook(boolean restartsAgain) throws Exception {
     fixture.reload(createPolicy("timeout_ms: 60000, reads_current_value: false"));
+    fixture.defaultExpectedVersion = Proposal.ANY_VERSION;
     SignedProposal proposal = fixture.commitProposal();
     respond(takeRequest(), 200, Map.of());
     takePoll();

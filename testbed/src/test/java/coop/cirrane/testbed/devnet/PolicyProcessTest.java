@@ -71,7 +71,8 @@ class PolicyProcessTest {
     assertEquals(
         "passed", awaitOutcome(propose("dispatch_rule", "price", 20, "--expected-version", 1)));
     assertEquals("rejected", awaitOutcome(propose("dispatch_rule", "price", 41)));
-    assertEquals("passed", awaitOutcome(propose("dispatch_rule", "hook", 1)));
+    assertEquals(
+        "passed", awaitOutcome(propose("dispatch_rule", "hook", 1, "--expected-version", 0)));
 
     String manualId = propose("dispatch_rule", "by-hand", 1);
     String reloadId = propose("dispatch_rule", "after-reload", 1);

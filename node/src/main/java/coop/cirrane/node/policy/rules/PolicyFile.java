@@ -149,10 +149,6 @@ public final class PolicyFile {
         readsCurrent.isMissingNode() || readsCurrent.isBoolean(),
         "webhook.reads_current_value must be true or false, got %s",
         readsCurrent);
-    WebhookEndpoint.CurrentValueUse currentValueUse =
-        readsCurrent.asBoolean(true)
-            ? WebhookEndpoint.CurrentValueUse.ALWAYS
-            : WebhookEndpoint.CurrentValueUse.NEVER;
     return new WebhookEndpoint(
         URI.create(getText(node, "url")),
         getInteger(node, "timeout_ms", WebhookEndpoint.DEFAULT_TIMEOUT_MS),
@@ -164,9 +160,7 @@ public final class PolicyFile {
             version == RuleSet.FIRST_VERSION
                 ? WebhookEndpoint.FIRST_VERSION_REQUESTS_IN_FLIGHT
                 : WebhookEndpoint.DEFAULT_REQUESTS_IN_FLIGHT),
-        readsCurrent.isMissingNode() && version == RuleSet.FIRST_VERSION
-            ? WebhookEndpoint.CurrentValueUse.UNDECLARED
-            : currentValueUse);
+        readsCurrent.asBoolean(true));
   }
 
   private static int getInteger(JsonNode webhook, String field, int defaultValue) {

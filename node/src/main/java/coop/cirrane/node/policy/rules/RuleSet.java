@@ -170,21 +170,12 @@ public final class RuleSet {
       return true;
     }
     boolean readsKey =
-        variables.hasReadCurrent()
-            || (isWebhook
-                && webhook.orElseThrow().currentValueUse()
-                    != WebhookEndpoint.CurrentValueUse.NEVER);
+        variables.hasReadCurrent() || (isWebhook && webhook.orElseThrow().readsCurrentValue());
     return readsKey && input.findCurrent().filter(ledger::mayFollowOutcome).isPresent();
   }
 
   private Optional<Verdict> checkWebhookInput(PolicyInput input) {
-    boolean needsVersion =
-        switch (webhook.orElseThrow().currentValueUse()) {
-          case NEVER -> false;
-          case ALWAYS -> true;
-          case UNDECLARED -> input.findCurrent().isPresent() || input.getExpectedVersion() > 0;
-        };
-    return needsVersion
+    return webhook.orElseThrow().readsCurrentValue()
         ? checkCurrentIsPinned(
             input, "the webhook sees current_value (see webhook.reads_current_value)", true)
         : Optional.empty();

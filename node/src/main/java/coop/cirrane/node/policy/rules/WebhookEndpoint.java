@@ -12,6 +12,7 @@ import java.util.Optional;
  *
  * @param tokenFile holds a bearer token, and is read for each request so that it can be rotated
  * @param caFile holds the PEM certificates to trust instead of the JDK's
+ * @param readsCurrentValue whether requests hold the key's state, so that a yes needs its version
  */
 public record WebhookEndpoint(
     URI url,
@@ -19,7 +20,7 @@ public record WebhookEndpoint(
     Optional<Path> tokenFile,
     Optional<Path> caFile,
     int maxRequestsInFlight,
-    CurrentValueUse currentValueUse) {
+    boolean readsCurrentValue) {
   static final int DEFAULT_TIMEOUT_MS = 2_000;
   static final int DEFAULT_REQUESTS_IN_FLIGHT = 32;
 
@@ -28,17 +29,6 @@ public record WebhookEndpoint(
 
   public static final int MAX_TIMEOUT_MS = 60_000;
   private static final int MAX_REQUESTS_IN_FLIGHT = 256;
-
-  /** Whether the webhook's answers depend on the key's state, as the policy file declares it. */
-  public enum CurrentValueUse {
-    /** The requests omit that state. */
-    NEVER,
-    ALWAYS,
-    /**
-     * In a version 1 file: as {@link #ALWAYS}, but a yes on a key without a value is cast as it is.
-     */
-    UNDECLARED
-  }
 
   public WebhookEndpoint {
     Urls.checkServerUrl("webhook.url", url);
