@@ -125,7 +125,7 @@ class OutboxTest extends ClusterTest {
 
   @Test
   @Tag("known-issue")
-  void knownIssueOneMembersWithdrawalsFillANode() {
+  void oneMembersWithdrawalsLeaveCapacityForAnother() {
     List<SignedProposal> backlog = new ArrayList<>();
     for (int count = 0; count < 5; count++) {
       backlog.addAll(openProposals(0, 819));
@@ -135,6 +135,10 @@ class OutboxTest extends ClusterTest {
     holder.execute(
         replica -> {
           backlog.forEach(each -> replica.submitWithdrawal(client.signWithdrawal(each)));
+          for (SignedProposal repeated : List.of(backlog.get(2_047), backlog.get(2_048))) {
+            codes.add(
+                replica.submitWithdrawal(client.signWithdrawal(repeated)).map(Rejection::code));
+          }
           for (SignedProposal other : others) {
             codes.add(replica.submitWithdrawal(client.signWithdrawal(other)).map(Rejection::code));
           }
@@ -142,9 +146,12 @@ class OutboxTest extends ClusterTest {
     cluster.runUntil("the node has answered", TIMEOUT, () -> !codes.isEmpty());
 
     assertEquals(
-        List.of(Optional.empty(), Optional.of(Rejection.Code.OVERLOADED)),
-        codes,
-        "fixed: expect no refusal, and rename this test");
+        List.of(
+            Optional.empty(),
+            Optional.of(Rejection.Code.OVERLOADED),
+            Optional.empty(),
+            Optional.empty()),
+        codes);
   }
 
   private List<SignedProposal> openProposals(int memberIndex, int count) {

@@ -2,6 +2,8 @@ package coop.cirrane.consensus.mempool;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;
 import coop.cirrane.consensus.collect.FairQueue;
 import coop.cirrane.consensus.host.EpochContext;
@@ -44,6 +46,7 @@ public final class Outbox {
   private final Consumer<Evidence> storeEvidence;
   private final ProposalOutbox proposals;
   private final Map<Digest, Accepted<Withdrawal>> withdrawalsByProposal = new LinkedHashMap<>();
+  private final Multiset<Ed25519PublicKey> withdrawingMembers = HashMultiset.create();
   private final Map<OffenseKey, Accepted<Evidence>> evidence = new LinkedHashMap<>();
   private @Nullable Accepted<Rejoin> rejoin;
   private @Nullable SubmissionRouter router;
@@ -74,18 +77,35 @@ public final class Outbox {
    * A withdrawal of a proposal that is still pending here waits until a block opens that proposal.
    */
   public Optional<Rejection> addWithdrawal(Withdrawal withdrawal) {
-    Optional<Rejection> rejection =
-        checkWithdrawal(withdrawal).or(() -> checkOtherCapacity(withdrawalsByProposal.size()));
-    if (rejection.isEmpty()
-        && withdrawalsByProposal.putIfAbsent(withdrawal.proposalId(), accept(withdrawal)) == null) {
-      sendOtherInputs(List.of(withdrawal), List.of(), List.of());
+    Optional<Rejection> rejection = checkWithdrawal(withdrawal);
+    if (rejection.isPresent() || withdrawalsByProposal.containsKey(withdrawal.proposalId())) {
+      return rejection;
     }
-    return rejection;
+    // A member may grow only while it holds less than remains free, so it leaves half for the
+    // others.
+    int ownCount = withdrawingMembers.count(withdrawal.memberKey());
+    if (ownCount >= MAX_OTHER_ITEM_COUNT - withdrawalsByProposal.size()) {
+      return Optional.of(
+          new Rejection(
+              Rejection.Code.OVERLOADED,
+              ownCount + " withdrawals of this member wait for a block"));
+    }
+    withdrawalsByProposal.put(withdrawal.proposalId(), accept(withdrawal));
+    withdrawingMembers.add(withdrawal.memberKey());
+    sendOtherInputs(List.of(withdrawal), List.of(), List.of());
+    return Optional.empty();
+  }
+
+  private void removeWithdrawal(Digest proposalId) {
+    Accepted<Withdrawal> removed = withdrawalsByProposal.remove(proposalId);
+    if (removed != null) {
+      withdrawingMembers.remove(removed.item().memberKey());
+    }
   }
 
   public Optional<Rejection> addEvidence(Evidence item) {
     Optional<Rejection> rejection =
-        isNewEvidence(item) ? checkOtherCapacity(evidence.size()) : Optional.empty();
+        isNewEvidence(item) ? checkEvidenceCapacity(evidence.size()) : Optional.empty();
     if (rejection.isEmpty()) {
       addOwnEvidence(item);
     }
@@ -137,7 +157,7 @@ public final class Outbox {
     if (!withdrawalsByProposal.isEmpty()) {
       for (Entry entry : block.entries()) {
         if (entry.content() instanceof Entry.Decision decision) {
-          withdrawalsByProposal.remove(decision.proposalId());
+          removeWithdrawal(decision.proposalId());
         }
       }
     }
@@ -160,13 +180,16 @@ public final class Outbox {
     // After a rotation of this node's keys, the leaders still take what it sends.
     if (context.epoch.snapshot().indexOf(replica.identity().nodeId()) < 0) {
       withdrawalsByProposal.clear();
+      withdrawingMembers.clear();
       evidence.clear();
     }
     proposals.onEpochStarted();
     // One under a member's retired key must not keep out one under its new key.
-    withdrawalsByProposal
-        .values()
-        .removeIf(accepted -> checkWithdrawal(accepted.item()).isPresent());
+    for (Accepted<Withdrawal> accepted : List.copyOf(withdrawalsByProposal.values())) {
+      if (checkWithdrawal(accepted.item()).isPresent()) {
+        removeWithdrawal(accepted.item().proposalId());
+      }
+    }
   }
 
   /** Sends everything that the new targets lack. */
@@ -211,7 +234,7 @@ public final class Outbox {
   }
 
   private void onProposalDropped(Digest proposalId, Rejection rejection) {
-    withdrawalsByProposal.remove(proposalId);
+    removeWithdrawal(proposalId);
     replica.listener().onProposalDropped(proposalId, rejection);
   }
 
@@ -224,13 +247,12 @@ public final class Outbox {
         : replica.getFinalizedState().checkWithdrawal(withdrawal);
   }
 
-  private static Optional<Rejection> checkOtherCapacity(int itemCount) {
+  private static Optional<Rejection> checkEvidenceCapacity(int itemCount) {
     return itemCount < MAX_OTHER_ITEM_COUNT
         ? Optional.empty()
         : Optional.of(
             new Rejection(
-                Rejection.Code.OVERLOADED,
-                itemCount + " submissions of this kind wait for a block"));
+                Rejection.Code.OVERLOADED, itemCount + " pieces of evidence wait for a block"));
   }
 
   /**
@@ -247,7 +269,7 @@ public final class Outbox {
       if (checkWithdrawal(withdrawal).isEmpty()) {
         withdrawals.add(withdrawal);
       } else {
-        withdrawalsByProposal.remove(withdrawal.proposalId());
+        removeWithdrawal(withdrawal.proposalId());
       }
     }
     sendOtherInputs(
