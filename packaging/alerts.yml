@@ -2,6 +2,9 @@
 groups:
   - name: cirrane
     rules:
+      - record: cirrane:replaying
+        # A node that catches up shows the weights, quotas and open proposals of the past.
+        expr: cirrane_phase{phase="ready"} == 0 and ignoring (phase) increase(cirrane_committed_blocks_total[1m]) > 0
       - alert: CirraneNodeDown
         expr: up{job="cirrane"} == 0
         for: 1m
@@ -15,19 +18,19 @@ groups:
         annotations:
           summary: The node is still recovering, or the snapshot does not hold its keys.
       - alert: CirraneQuorumNotConnected
-        expr: cirrane_voting_weight < cirrane_commit_quorum_weight
+        expr: cirrane_voting_weight < cirrane_commit_quorum_weight unless ignoring (phase) cirrane:replaying
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: The nodes that this one hears from and that vote have less weight than a commit needs. Run cirrane status.
       - alert: CirraneHighThresholdsAtRisk
-        expr: cirrane_ballot_weight < cirrane_highest_required_weight + (cirrane_total_weight - cirrane_highest_required_weight) / 4
+        expr: cirrane_ballot_weight < cirrane_highest_required_weight + (cirrane_total_weight - cirrane_highest_required_weight) / 4 unless ignoring (phase) cirrane:replaying
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: Three quarters of the weight that the highest threshold can spare is missing. Run cirrane status.
       - alert: CirraneThresholdUnreachable
-        expr: cirrane_ballot_weight < cirrane_highest_required_weight
+        expr: cirrane_ballot_weight < cirrane_highest_required_weight unless ignoring (phase) cirrane:replaying
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -45,7 +48,7 @@ groups:
         annotations:
           summary: The policy file is invalid, so the node casts no automatic ballot. Run cirrane ballots list.
       - alert: CirranePolicyRuleFailing
-        expr: increase(cirrane_policy_rule_failures_total[10m]) > 0
+        expr: time() - (cirrane_policy_last_rule_failure_timestamp_seconds > 0) < 600
         labels: {severity: warning}
         annotations:
           summary: A rule failed and left ballots to the operator. Run cirrane ballots list.
@@ -56,17 +59,19 @@ groups:
           summary: The requests to the member's webhook fail. Run cirrane ballots list.
       - alert: CirraneBallotsUnanswered
         # Set the limit to the time within which this member means to answer, well below the proposals' deadline (1 h by default).
-        expr: cirrane_policy_oldest_awaiting_seconds > 900
+        expr: cirrane_policy_oldest_awaiting_seconds > 900 unless ignoring (phase) cirrane:replaying
+        for: 1m
         labels: {severity: warning}
         annotations:
           summary: A proposal has awaited the operator or the webhook for 15 minutes. Run cirrane ballots list.
       - alert: CirraneOffenseRecorded
-        expr: increase(cirrane_offenses_total[10m]) > 0
+        # The counter of offenses also rises when a node replays old ones.
+        expr: time() - (cirrane_last_offense_timestamp_seconds > 0) < 600
         labels: {severity: critical}
         annotations:
           summary: The ledger recorded evidence that a node signed conflicting statements.
       - alert: CirraneLeadersFailing
-        expr: increase(cirrane_nullified_windows_total[5m]) > 30
+        expr: increase(cirrane_nullified_windows_total[5m]) > 30 unless ignoring (phase) max_over_time(cirrane:replaying[5m])
         labels: {severity: warning}
         annotations:
           summary: Many leader windows end early.
@@ -112,7 +117,7 @@ groups:
         annotations:
           summary: A second process uses this node's keys. Stop it before the two sign conflicting votes.
       - alert: CirraneQuotaExhausted
-        expr: cirrane_quota_exhausted > 0
+        expr: cirrane_quota_exhausted > 0 unless ignoring (phase) cirrane:replaying
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -122,3 +127,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The node is too slow or too far behind to lead. Run cirrane status.
+      - alert: CirraneApiCertificateExpiring
+        # Raise the limit to what a renewal needs, and keep it below the certificate's lifetime.
+        expr: cirrane_api_certificate_expiry_timestamp_seconds - time() < 2 * 86400
+        labels: {severity: critical}
+        annotations:
+          summary: The API's TLS certificate expires within two days. Replace its files; the node reloads them.

@@ -105,7 +105,7 @@ final class DeferredBallots {
       for (int position = 0; position < batch.size(); position++) {
         Verdict verdict = blanks.findVerdict(position);
         if (verdict != null && blanks.positions.get(position)) {
-          ruleFailures.recordVerdict(rules, verdict);
+          ruleFailures.recordVerdict(rules, verdict, batch.openedMs);
           index.defer(batch, position, verdict);
         }
       }
@@ -215,7 +215,7 @@ final class DeferredBallots {
                 proposal.proposal(),
                 proposal.id(),
                 index.createView(ledger, batch, position, proposal));
-        ruleFailures.recordVerdict(rules, verdict);
+        ruleFailures.recordVerdict(rules, verdict, batch.openedMs);
         choice = verdict.action().toChoice();
         if (choice == Choice.BLANK) {
           index.defer(batch, position, verdict);

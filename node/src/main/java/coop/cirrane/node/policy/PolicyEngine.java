@@ -259,6 +259,12 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
     FunctionCounter.builder("cirrane.policy.rule.failures", ruleFailures, RuleFailures::getCount)
         .description("Proposals that were left to the operator because a rule failed")
         .register(registry);
+    Gauge.builder(
+            "cirrane.policy.last.rule.failure.timestamp.seconds",
+            () -> ruleFailures.getLastFailureTimeMs() / 1e3)
+        .description(
+            "The later of the opening and the last reload, for the newest proposal on which a rule failed, or 0")
+        .register(registry);
     Gauge.builder("cirrane.policy.webhook.failing", () -> status.webhookError() != null ? 1 : 0)
         .description("1 if the latest webhook request failed")
         .register(registry);

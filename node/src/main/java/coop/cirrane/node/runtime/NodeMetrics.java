@@ -51,6 +51,7 @@ public final class NodeMetrics implements ReplicaListener, AutoCloseable {
   private volatile @Nullable ReplicaStatus status;
   private volatile long ledgerSize;
   private volatile long blockTimeMs;
+  private volatile long lastOffenseTimeMs;
   private volatile long totalWeight;
   private volatile long commitQuorum;
   private volatile long nodeWeight;
@@ -109,6 +110,10 @@ public final class NodeMetrics implements ReplicaListener, AutoCloseable {
     addGauge("ledger.entries", "The size of the final ledger", () -> ledgerSize);
     addGauge(
         "block.timestamp.seconds", "The time of the newest final block", () -> blockTimeMs / 1e3);
+    addGauge(
+        "last.offense.timestamp.seconds",
+        "The time of the newest offense entry that this process has executed, or 0",
+        () -> lastOffenseTimeMs / 1e3);
     addGauge("total.weight", "The weight of all nodes in the epoch", () -> totalWeight);
     addGauge("commit.quorum.weight", "The weight that a commit needs", () -> commitQuorum);
     addGauge(
@@ -164,6 +169,8 @@ public final class NodeMetrics implements ReplicaListener, AutoCloseable {
         requireNonNull(decisionCounts.get(decision.outcome())).increment();
       } else if (entry.content() instanceof Entry.Offense) {
         offenseCount.increment();
+        // The ledger's time can be ahead of the clock that an alert compares this with.
+        lastOffenseTimeMs = Math.min(entry.timestampMs(), System.currentTimeMillis());
       }
     }
   }

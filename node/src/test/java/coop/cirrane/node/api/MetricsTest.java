@@ -48,6 +48,8 @@ class MetricsTest {
               .matcher(queries)
               .results()
               .map(MatchResult::group)
+              // Only a listener with TLS has it, which ApiCertificateTest checks.
+              .filter(name -> !name.equals("cirrane_api_certificate_expiry_timestamp_seconds"))
               .filter(
                   name ->
                       !metrics.contains("\n" + name + " ") && !metrics.contains("\n" + name + "{"))
