@@ -110,6 +110,10 @@ public final class Main {
     CommandLine commandLine = new CommandLine(new Main());
     String invokedName =
         Arrays.stream(arguments).filter(word -> !word.startsWith("-")).findFirst().orElse("");
+    if (invokedName.equals("node") || invokedName.equals("signer")) {
+      stdout = TimeoutWriter.wrapWriter(stdout);
+      stderr = TimeoutWriter.wrapWriter(stderr);
+    }
     Map<String, String> classNames = findSubcommands(invokedName);
     boolean isKnown = classNames.containsKey(invokedName);
     classNames.forEach(

@@ -30,10 +30,9 @@ class BlockedStderrTest {
         }
       };
 
-  /** Expected failure: the thread that exits should not wait for stderr. */
   @ParameterizedTest(name = "isPipeFull={0}")
   @ValueSource(booleans = {false, true})
-  void knownIssueAFailedNodeExitsOnlyOnceStderrIsRead(boolean isPipeFull, @TempDir Path directory)
+  void aFailedNodeExitsEvenIfStderrIsNotRead(boolean isPipeFull, @TempDir Path directory)
       throws Exception {
     String configFile = directory.resolve("missing.json").toString();
     FutureTask<Integer> exitCode =
@@ -54,7 +53,7 @@ class BlockedStderrTest {
       waitUntil(
           "the command ends or blocks",
           () -> exitCode.isDone() || pipeLock.hasQueuedThread(mainThread));
-      assertEquals(!isPipeFull, exitCode.isDone());
+      assertTrue(exitCode.isDone());
     } finally {
       if (isPipeFull) {
         pipeLock.unlock();
