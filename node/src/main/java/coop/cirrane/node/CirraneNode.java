@@ -20,6 +20,7 @@ import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.node.api.ApiServer;
 import coop.cirrane.node.api.NodeAccess;
 import coop.cirrane.node.api.ReplicaGateway;
+import coop.cirrane.node.api.SubmissionStore;
 import coop.cirrane.node.config.NodeConfig;
 import coop.cirrane.node.config.SigningKeys;
 import coop.cirrane.node.config.TlsKey;
@@ -95,6 +96,7 @@ public final class CirraneNode implements AutoCloseable {
   private final PeerTransport transport;
   private final PeerHealth peerHealth;
   private final PolicyEngine policy;
+  private final SubmissionStore submissions;
 
   private final NodeIdentity identity;
   private final NodeMetrics metrics;
@@ -172,6 +174,9 @@ public final class CirraneNode implements AutoCloseable {
     DecidedProposals decidedProposals =
         DecidedProposals.create(getArchive(), config.nodeId(), identity.ed25519Key());
     policy = resources.add(openPolicy(clock, decidedProposals));
+    submissions =
+        resources.add(
+            new SubmissionStore(directory.getRoot().resolve("submissions.log"), this::fail));
     // Added again, because the thread must end before the files that it uses are closed.
     resources.add(replicaThread);
     resources.add(services);
@@ -211,8 +216,10 @@ public final class CirraneNode implements AutoCloseable {
     listeners.add(metrics);
     listeners.add(new StageMetrics(meterRegistry, identity));
     listeners.add(policy);
+    listeners.add(submissions);
 
     policy.registerMetrics(meterRegistry);
+    submissions.registerMetrics(meterRegistry);
     replica =
         new Replica(
             identity,
@@ -288,7 +295,9 @@ public final class CirraneNode implements AutoCloseable {
         () -> policy.getStatus().toHealth(),
         signer::isConnected,
         maintenance::isBackfillUrgent,
-        peerHealth);
+        peerHealth,
+        transport::getKnownKeyCount,
+        submissions);
   }
 
   private PolicyEngine openPolicy(InstantSource clock, DecidedProposals decidedProposals)
@@ -325,6 +334,7 @@ public final class CirraneNode implements AutoCloseable {
     replica.start(journalRecords, storedBlocks);
     reportHealth();
     metrics.startSampling(replicaThread, replica, getLedger());
+    submissions.startResubmitting(replicaThread, replica, getLedger());
     new QuotaMetrics(meterRegistry, config.nodeId()).startSampling(replicaThread, getLedger());
   }
 

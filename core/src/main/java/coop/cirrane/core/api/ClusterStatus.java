@@ -1,6 +1,8 @@
 package coop.cirrane.core.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one node can reach. It is a diagnostic without a read barrier or a proof.
@@ -10,6 +12,7 @@ import java.util.List;
  * @param ballots null from a node of release 0.1.0, as are {@code versions} and {@code
  *     exhaustedQuotas}
  * @param exhaustedQuotas why quotas refuse proposals, for up to ten of them
+ * @param ledgerLeadMs null unless the ledger's time is ahead of the clocks
  */
 public record ClusterStatus(
     String explanation,
@@ -26,7 +29,8 @@ public record ClusterStatus(
     List<MissingNode> missingNodes,
     List<String> exhaustedQuotas,
     VersionStatus versions,
-    BallotHealth ballots) {
+    BallotHealth ballots,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long ledgerLeadMs) {
 
   /** {@code missingWeight} is 0 if the reachable nodes that vote hold the required weight. */
   public record Threshold(String name, long requiredWeight, long missingWeight) {}

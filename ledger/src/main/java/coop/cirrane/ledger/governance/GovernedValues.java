@@ -81,6 +81,15 @@ public final class GovernedValues {
         : decided.equals(current);
   }
 
+  /**
+   * Returns whether a passed {@code membership_change} with {@code value} adds or removes its node,
+   * which ends every earlier ban and weight of that ID for good.
+   */
+  public static boolean addsOrRemovesNode(String value) {
+    String action = ValueFields.parseJson(value).path("action").asText();
+    return action.equals("add_node") || action.equals("remove_node");
+  }
+
   private static Optional<String> findWeight(Snapshot snapshot, String nodeId) {
     int nodeIndex = snapshot.indexOf(nodeId);
     return nodeIndex < 0

@@ -35,9 +35,7 @@ public record ApiRequest(
     if (pathParameters.containsKey(name)) {
       return Optional.of(pathParameters.get(name));
     }
-    List<String> values = queryParameters.getOrDefault(name, List.of());
-    checkArgument(values.size() <= 1, "parameter %s appears more than once", name);
-    return values.stream().findFirst();
+    return queryParameters.getOrDefault(name, List.of()).stream().findFirst();
   }
 
   public String getText(String name) {

@@ -7,8 +7,8 @@ import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.node.config.Addresses;
 import coop.cirrane.node.config.ApiConfig;
 import coop.cirrane.node.config.SecretFiles;
-import coop.cirrane.node.config.TlsKeyPairs;
 import coop.cirrane.node.runtime.FileDescriptors;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -20,18 +20,16 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A node's HTTP API. Add {@link #getListeners} to the replica before it starts, register further
@@ -44,7 +42,8 @@ public final class ApiServer implements AutoCloseable {
   private static final int HIGH_WATER_MARK_BYTES = 4 << 20;
 
   private final InetSocketAddress address;
-  private final @Nullable SslContext tlsContext;
+  private final MeterRegistry meterRegistry;
+  private final Optional<ApiCertificate> certificate;
   private final Router router = new Router();
   private final ConnectionGuard.Totals connectionTotals;
   private final ExecutorService requestThreads =
@@ -78,8 +77,14 @@ public final class ApiServer implements AutoCloseable {
         config.listenAddress());
     int nodeCount = node.ledger().getFinalizedState().epoch().snapshot().nodeCount();
     FileDescriptors.checkLimit(nodeCount);
-    connectionTotals = new ConnectionGuard.Totals(FileDescriptors.getListenerShare(nodeCount));
-    tlsContext = createTlsContext(config);
+    connectionTotals =
+        new ConnectionGuard.Totals(
+            () -> FileDescriptors.getListenerShare(node.peerKeyCount().getAsInt()));
+    meterRegistry = node.meterRegistry();
+    certificate =
+        config.tlsCertificateFile() == null || config.tlsKeyFile() == null
+            ? Optional.empty()
+            : Optional.of(new ApiCertificate(config.tlsCertificateFile(), config.tlsKeyFile()));
     ApiMetrics metrics = new ApiMetrics(node.meterRegistry());
     gateway = new ReplicaGateway(node);
     monitor = new NodeMonitor(node, gateway);
@@ -113,11 +118,12 @@ public final class ApiServer implements AutoCloseable {
             streamServices);
     new ProposalRoutes(node, gateway, intake, subscriptions).register(router);
     new LedgerRoutes(node, gateway).register(router);
-    new EntryRoutes(node.archive(), gateway, monitor).register(router);
-    new OpenProposalRoutes(node.archive(), gateway).register(router);
+    FilterValidator filters = new FilterValidator(node, gateway, monitor);
+    new EntryRoutes(node.archive(), gateway, monitor, filters).register(router);
+    new OpenProposalRoutes(node.archive(), gateway, filters).register(router);
     new StatusRoute(node, gateway, monitor).register(router);
     new RecoveryRoutes(node.nodeId(), gateway).register(router);
-    new DiagnosticRoutes(node, gateway, monitor, connectionTotals).register(router);
+    new DiagnosticRoutes(node, gateway, monitor, connectionTotals, certificate).register(router);
   }
 
   public Router getRouter() {
@@ -151,8 +157,10 @@ public final class ApiServer implements AutoCloseable {
                     ConnectionGuard guard =
                         new ConnectionGuard(connectionTotals, channel.remoteAddress().getAddress());
                     channel.pipeline().addLast(guard, new IdleDetector(IDLE_TIMEOUT_MS));
-                    if (tlsContext != null) {
-                      channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
+                    if (certificate.isPresent()) {
+                      channel
+                          .pipeline()
+                          .addLast(certificate.get().getContext().newHandler(channel.alloc()));
                     }
                     channel
                         .pipeline()
@@ -170,23 +178,14 @@ public final class ApiServer implements AutoCloseable {
           bound.cause());
     }
     intake.start();
+    certificate.ifPresent(served -> served.startPolling(meterRegistry));
     return (InetSocketAddress) bound.channel().localAddress();
-  }
-
-  private static @Nullable SslContext createTlsContext(ApiConfig config) throws IOException {
-    if (config.tlsCertificateFile() == null || config.tlsKeyFile() == null) {
-      return null;
-    }
-    SslContextBuilder builder =
-        SslContextBuilder.forServer(
-            config.tlsCertificateFile().toFile(), config.tlsKeyFile().toFile());
-    TlsKeyPairs.checkPemFiles(config.tlsKeyFile(), config.tlsCertificateFile());
-    return builder.protocols("TLSv1.3", "TLSv1.2").build();
   }
 
   /** Returns once no thread of the API reads the archive any more. */
   @Override
   public void close() {
+    certificate.ifPresent(ApiCertificate::close);
     intake.close();
     eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     requestThreads.shutdownNow();

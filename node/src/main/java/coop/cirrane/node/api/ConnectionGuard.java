@@ -7,6 +7,7 @@ import io.netty.channel.ChannelPromise;
 import java.net.InetAddress;
 import java.nio.channels.ClosedChannelException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 
 /**
  * The first handler of a connection. It closes the connection if its address exceeds a fair share
@@ -22,13 +23,20 @@ final class ConnectionGuard extends ChannelDuplexHandler {
 
   /** The state that all connections of a server share. */
   static final class Totals {
-    private final FairLimiter<InetAddress> connections;
+    private final IntSupplier descriptorCount;
+    private final FairLimiter<InetAddress> connections = new FairLimiter<>(0);
     private final FairLimiter<InetAddress> bufferedBytes = new FairLimiter<>(MAX_BUFFERED_BYTES);
     private final FairLimiter<InetAddress> unsentBytes = new FairLimiter<>(MAX_UNSENT_BYTES);
     private final AtomicLong sentByteCount = new AtomicLong();
 
-    Totals(int descriptorCount) {
-      connections = new FairLimiter<>(Math.min(MAX_CONNECTION_COUNT, descriptorCount));
+    /** {@code descriptorCount} gives the API's current share of the file descriptors. */
+    Totals(IntSupplier descriptorCount) {
+      this.descriptorCount = descriptorCount;
+    }
+
+    private boolean tryAddConnection(InetAddress clientAddress) {
+      connections.setCapacity(Math.min(MAX_CONNECTION_COUNT, descriptorCount.getAsInt()));
+      return connections.tryAcquire(clientAddress, 1);
     }
 
     long getSentByteCount() {
@@ -58,7 +66,7 @@ final class ConnectionGuard extends ChannelDuplexHandler {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    isAdmitted = totals.connections.tryAcquire(clientAddress, 1);
+    isAdmitted = totals.tryAddConnection(clientAddress);
     if (isAdmitted) {
       context.fireChannelActive();
     } else {

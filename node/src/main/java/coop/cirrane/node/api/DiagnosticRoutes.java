@@ -2,6 +2,7 @@ package coop.cirrane.node.api;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.io.Resources;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ApiException;
@@ -23,13 +24,16 @@ final class DiagnosticRoutes {
   private final ReplicaGateway gateway;
   private final NodeMonitor monitor;
   private final ConnectionGuard.Totals connectionTotals;
+  private final Optional<ApiCertificate> certificate;
   private final ProcessUsage usage;
 
   DiagnosticRoutes(
       NodeAccess node,
       ReplicaGateway gateway,
       NodeMonitor monitor,
-      ConnectionGuard.Totals connectionTotals) {
+      ConnectionGuard.Totals connectionTotals,
+      Optional<ApiCertificate> certificate) {
+    this.certificate = certificate;
     this.node = node;
     this.gateway = gateway;
     this.monitor = monitor;
@@ -74,6 +78,22 @@ final class DiagnosticRoutes {
   }
 
   private ApiResponse checkReadiness() {
+    Optional<String> certificateFault = certificate.flatMap(ApiCertificate::findFault);
+    if (certificateFault.isPresent()) {
+      throw new ApiException(ErrorCode.UNAVAILABLE, certificateFault.get());
+    }
+    checkNoFault();
+    Optional<ApiError> quorumError = monitor.checkQuorum().join();
+    // The barrier's replies can show that this node is behind, or that its clock is wrong.
+    ReplicaStatus status = checkNoFault();
+    if (quorumError.isPresent()) {
+      throw new ApiException(quorumError.get());
+    }
+    return describePhase(status);
+  }
+
+  @CanIgnoreReturnValue
+  private ReplicaStatus checkNoFault() {
     ReplicaStatus status = monitor.fetchStatus().join();
     List<String> faults = NodeFaults.listFaults(node, gateway, status);
     if (!faults.isEmpty()) {
@@ -85,11 +105,7 @@ final class DiagnosticRoutes {
           ErrorCode.UNAVAILABLE,
           "node " + node.nodeId() + " withholds ballots, because " + ballotFault.get());
     }
-    Optional<ApiError> quorumError = monitor.checkQuorum().join();
-    if (quorumError.isPresent()) {
-      throw new ApiException(quorumError.get());
-    }
-    return describePhase(status);
+    return status;
   }
 
   private NodeDiagnostics collectDiagnostics() {

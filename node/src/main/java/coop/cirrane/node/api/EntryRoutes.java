@@ -45,8 +45,11 @@ final class EntryRoutes {
   private final LedgerArchive archive;
   private final ReplicaGateway gateway;
   private final NodeMonitor monitor;
+  private final FilterValidator filters;
 
-  EntryRoutes(LedgerArchive archive, ReplicaGateway gateway, NodeMonitor monitor) {
+  EntryRoutes(
+      LedgerArchive archive, ReplicaGateway gateway, NodeMonitor monitor, FilterValidator filters) {
+    this.filters = filters;
     this.archive = archive;
     this.gateway = gateway;
     this.monitor = monitor;
@@ -54,13 +57,50 @@ final class EntryRoutes {
 
   void register(Router router) {
     router.addPublicRoute(
-        "GET", "/v1/entries", request -> listEntries(request, parseFilter(request)));
+        "GET",
+        "/v1/entries",
+        request -> listEntries(request, parseFilter(request)),
+        "from",
+        "limit",
+        "wait_ms",
+        "known_epoch",
+        "kind",
+        "member_id",
+        "type",
+        "key",
+        "outcome",
+        "before",
+        "since_ms",
+        "until_ms",
+        "ballots",
+        "id_prefix");
     router.addPublicRoute(
-        "GET", "/v1/evidence", request -> listEntries(request, EntryFilter.OFFENSES));
-    router.addPublicRoute("GET", "/v1/events", this::streamEvents);
+        "GET",
+        "/v1/evidence",
+        request -> listEntries(request, EntryFilter.OFFENSES),
+        "from",
+        "limit",
+        "wait_ms",
+        "known_epoch",
+        "before",
+        "since_ms",
+        "until_ms");
+    router.addPublicRoute(
+        "GET",
+        "/v1/events",
+        this::streamEvents,
+        "from",
+        "kind",
+        "member_id",
+        "type",
+        "key",
+        "outcome",
+        "since_ms",
+        "until_ms");
   }
 
-  private static EntryFilter parseFilter(ApiRequest request) {
+  private EntryFilter parseFilter(ApiRequest request) throws InterruptedException {
+    filters.checkNames(request);
     return new EntryFilter(
         request.findEnum("kind", EntryFilter.Kind.values()).orElse(null),
         request.findText("member_id").orElse(null),
@@ -198,7 +238,7 @@ final class EntryRoutes {
         ballots);
   }
 
-  private ApiResponse streamEvents(ApiRequest request) {
+  private ApiResponse streamEvents(ApiRequest request) throws InterruptedException {
     String lastEventId = request.headers().get("last-event-id");
     long fromIndex =
         lastEventId == null

@@ -10,10 +10,18 @@ import java.util.Map;
  */
 final class FairLimiter<K> {
   private final Map<K, Long> usageByKey = new HashMap<>();
+  private long capacity;
   private long freeCapacity;
 
   FairLimiter(long capacity) {
+    this.capacity = capacity;
     freeCapacity = capacity;
+  }
+
+  /** The keys keep what they hold beyond a lower capacity, until they release it. */
+  synchronized void setCapacity(long newCapacity) {
+    freeCapacity += newCapacity - capacity;
+    capacity = newCapacity;
   }
 
   synchronized boolean tryAcquire(K key, long amount) {

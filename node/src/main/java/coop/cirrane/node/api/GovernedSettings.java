@@ -7,6 +7,7 @@ import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.governance.GovernedValues;
+import coop.cirrane.ledger.table.KeyValue;
 import java.util.function.Supplier;
 
 /**
@@ -26,11 +27,34 @@ final class GovernedSettings {
     epochStart = Suppliers.memoize(() -> findEpochStart(currentEpochNumber, timeMs));
   }
 
-  /** Returns whether the snapshot no longer has the {@code value} that an entry gave a key. */
+  /** Returns whether a later decision has ended the {@code value} that an entry gave a key. */
   boolean isOverridden(String type, String key, String value, long ledgerIndex) {
     return ProposalType.isGovernance(type, RulesVersion.LATEST)
         && ledgerIndex < epochStart.get().ledgerSize
-        && !GovernedValues.hasSetting(epochStart.get().snapshot, type, key, value);
+        && (!GovernedValues.hasSetting(epochStart.get().snapshot, type, key, value)
+            || ((type.equals(ProposalType.NODE_BAN) || type.equals(ProposalType.WEIGHT_CHANGE))
+                && isNodeReplacedAfter(key, ledgerIndex)));
+  }
+
+  /**
+   * Only an admission can bring back the state that a ban or a weight gave. A threshold cannot
+   * return without a new version of its key, since other keys only raise it.
+   */
+  private boolean isNodeReplacedAfter(String nodeId, long ledgerIndex) {
+    String type = ProposalType.MEMBERSHIP_CHANGE;
+    KeyValue latest = archive.findLatestValue(type, nodeId).orElse(null);
+    if (latest == null || latest.ledgerIndex() <= ledgerIndex) {
+      return false;
+    }
+    KeyValue change =
+        archive.findValueAtSize(type, nodeId, latest, epochStart.get().ledgerSize).orElse(null);
+    while (change != null && change.ledgerIndex() > ledgerIndex) {
+      if (GovernedValues.addsOrRemovesNode(change.value())) {
+        return true;
+      }
+      change = archive.findValueAtSize(type, nodeId, change, change.ledgerIndex()).orElse(null);
+    }
+    return false;
   }
 
   private EpochStart findEpochStart(long currentEpochNumber, long timeMs) {

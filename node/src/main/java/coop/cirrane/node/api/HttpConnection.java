@@ -33,6 +33,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.concurrent.PromiseNotifier;
 import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
@@ -95,6 +96,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         QueryStringDecoder.builder().semicolonIsNormalChar(true).build(message.uri());
     if (target.rawPath().equals(ApiLimits.STREAM_PATH)) {
       services.accessPolicy().checkRequest(message.headers(), target.rawPath(), false);
+      Router.checkQuery(target.parameters(), List.of());
       services.monitor().checkNotHalted();
       new StreamSocket(services.streamServices(), guard, context.channel())
           .upgrade(context, message);
@@ -104,6 +106,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     services
         .accessPolicy()
         .checkRequest(message.headers(), target.rawPath(), match.route().isOperatorOnly());
+    List<String> queryNames = match.route().queryNames();
+    if (queryNames != null) {
+      Router.checkQuery(target.parameters(), queryNames);
+    }
     if (!DiagnosticRoutes.PATHS_SERVED_WHILE_HALTED.contains(target.rawPath())) {
       services.monitor().checkNotHalted();
     }

@@ -12,7 +12,6 @@ import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.table.KeyValue;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -26,20 +25,23 @@ final class KeySearch {
   private final LedgerArchive archive;
   private final GovernedSettings settings;
   private final String prefix;
-  private final String lowercasePart;
+  private final String foldedPart;
   private final int pageSize;
   private final List<KeyList.Item> items = new ArrayList<>();
   private @Nullable String nextCursor;
   private long valueLength;
   private int cost;
 
-  /** A key must start with {@code prefix}, and hold {@code part} in any letter case. */
+  /**
+   * A key must start with {@code prefix}, and hold {@code part} in any letter case, with any
+   * accents.
+   */
   KeySearch(
       LedgerArchive archive, GovernedSettings settings, String prefix, String part, int pageSize) {
     this.archive = archive;
     this.settings = settings;
     this.prefix = prefix;
-    lowercasePart = part.toLowerCase(Locale.ROOT);
+    foldedPart = SearchText.foldText(part);
     this.pageSize = pageSize;
   }
 
@@ -73,10 +75,11 @@ final class KeySearch {
       return false;
     }
     cost += 1 + latest.value().length() / 1_024;
-    if (key.toLowerCase(Locale.ROOT).contains(lowercasePart)) {
+    if (foldedPart.isEmpty() || SearchText.foldText(key).contains(foldedPart)) {
       Optional<KeyValue> inForce =
           archive
-              .findValueInForce(type, key, latest, Long.MAX_VALUE, present.getTimeMs(latest))
+              .findValueInForce(
+                  type, key, latest, Long.MAX_VALUE, present.getTimeMs(archive, type, key, latest))
               .filter(
                   value -> !settings.isOverridden(type, key, value.value(), value.ledgerIndex()));
       boolean isLatestInForce = inForce.equals(Optional.of(latest));

@@ -34,11 +34,12 @@ final class LedgerRoutes {
 
   void register(Router router) {
     router.addPublicRoute("GET", "/v1/genesis", _ -> ApiResponse.createJson(node.genesis()));
-    router.addPublicRoute("GET", "/v1/head", this::getHead);
-    router.addPublicRoute("GET", "/v1/proofs/inclusion", this::getInclusionProof);
-    router.addPublicRoute("GET", "/v1/proofs/consistency", this::getConsistencyProof);
-    router.addPublicRoute("GET", "/v1/epochs/{epoch}", this::getEpoch);
-    router.addPublicRoute("GET", "/v1/blocks", this::getBlocks);
+    router.addPublicRoute("GET", "/v1/head", this::getHead, "known_epoch");
+    router.addPublicRoute("GET", "/v1/proofs/inclusion", this::getInclusionProof, "index", "size");
+    router.addPublicRoute(
+        "GET", "/v1/proofs/consistency", this::getConsistencyProof, "old_size", "new_size");
+    router.addPublicRoute("GET", "/v1/epochs/{epoch}", this::getEpoch, "known_epoch");
+    router.addPublicRoute("GET", "/v1/blocks", this::getBlocks, "from_height");
     new ValueRoutes(archive, gateway).register(router);
   }
 

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -23,6 +24,7 @@ import java.util.function.Supplier;
  * The parts of a running node that the API uses.
  *
  * @param peerReleases for the replica thread only
+ * @param peerKeyCount the TLS keys that the peer port admits
  */
 public record NodeAccess(
     String nodeId,
@@ -39,4 +41,6 @@ public record NodeAccess(
     Supplier<BallotHealth> ballotHealth,
     BooleanSupplier isSignerConnected,
     BooleanSupplier isBackfillUrgent,
-    PeerHealth peerHealth) {}
+    PeerHealth peerHealth,
+    IntSupplier peerKeyCount,
+    SubmissionStore submissions) {}

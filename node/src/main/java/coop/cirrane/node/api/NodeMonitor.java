@@ -31,8 +31,20 @@ final class NodeMonitor implements ReplicaListener {
   /** The age of the latest commit or read barrier at which a pong starts another barrier. */
   private static final long QUORUM_REFRESH_INTERVAL_NS = 2_000_000_000L;
 
+  /** The barrier's timeout, and the offset that a leader's clock may have. */
+  private static final long MAX_COMMIT_LAG_MS = 4_500;
+
   /** The newest commit, and the ballots of all commits since the process started. */
-  record Progress(long commitTimeMs, long blockTimeMs, long recordedBallotCount) {}
+  record Progress(long commitTimeMs, long blockTimeMs, long recordedBallotCount) {
+    /** A node that replays old blocks commits too. */
+    boolean followsQuorumSince(Progress earlier) {
+      return !equals(earlier) && isRecent();
+    }
+
+    boolean isRecent() {
+      return commitTimeMs - blockTimeMs <= MAX_COMMIT_LAG_MS;
+    }
+  }
 
   private final LedgerArchive archive;
   private final ReplicaGateway gateway;
@@ -77,8 +89,10 @@ final class NodeMonitor implements ReplicaListener {
     }
     progress =
         new Progress(System.currentTimeMillis(), block.block().header().timestampMs(), ballotCount);
-    reachesQuorum = true;
-    quorumRefreshTimeNs = System.nanoTime();
+    if (progress.isRecent()) {
+      reachesQuorum = true;
+      quorumRefreshTimeNs = System.nanoTime();
+    }
     if (head.isPresent()) {
       // The waiters wake one another, so this thread's cost does not grow with their number.
       CountDownLatch previous = nextHead;
@@ -133,8 +147,8 @@ final class NodeMonitor implements ReplicaListener {
 
   /**
    * Runs a read barrier, and returns the error of a node that cannot follow the commit quorum. A
-   * node that a quorum answers and that commits meanwhile passes, even if load delays the barrier
-   * past its timeout.
+   * node that a quorum answers and that commits recent blocks meanwhile passes, even if load delays
+   * the barrier past its timeout.
    */
   CompletableFuture<Optional<ApiError>> checkQuorum() {
     Progress startProgress = progress;
@@ -146,7 +160,7 @@ final class NodeMonitor implements ReplicaListener {
               boolean hasPassed =
                   result.isComplete()
                       || (reachability.getWeight() >= reachability.epoch().getCommitQuorum()
-                          && !progress.equals(startProgress));
+                          && progress.followsQuorumSince(startProgress));
               reachesQuorum = hasPassed;
               return hasPassed
                   ? Optional.empty()

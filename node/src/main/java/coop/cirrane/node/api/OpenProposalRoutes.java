@@ -42,16 +42,31 @@ final class OpenProposalRoutes {
 
   private final LedgerArchive archive;
   private final ReplicaGateway gateway;
+  private final FilterValidator filters;
 
-  OpenProposalRoutes(LedgerArchive archive, ReplicaGateway gateway) {
+  OpenProposalRoutes(LedgerArchive archive, ReplicaGateway gateway, FilterValidator filters) {
+    this.filters = filters;
     this.archive = archive;
     this.gateway = gateway;
   }
 
   void register(Router router) {
     router.addPublicRoute("POST", "/v1/proposals/dry-run", this::previewProposal);
-    router.addPublicRoute("GET", "/v1/proposals/open", this::listOpenProposals);
-    router.addPublicRoute("GET", "/v1/proposals/{proposal_id}/tally", this::getTally);
+    router.addPublicRoute(
+        "GET",
+        "/v1/proposals/open",
+        this::listOpenProposals,
+        "from",
+        "limit",
+        "member_id",
+        "type",
+        "key",
+        "before",
+        "cursors",
+        "key_contains",
+        "id_prefix");
+    router.addPublicRoute(
+        "GET", "/v1/proposals/{proposal_id}/tally", this::getTally, "known_epoch");
   }
 
   /** What a dry run needs of the finalized state. */
@@ -115,6 +130,7 @@ final class OpenProposalRoutes {
 
   private ApiResponse listOpenProposals(ApiRequest request) throws InterruptedException {
     OpenProposalSearch search = new OpenProposalSearch(request);
+    filters.checkNames(request);
     gateway.awaitBarrier();
     List<OpenBatch> batches = gateway.readState(search::listBatches);
     return gateway.runQuery(request, () -> ApiResponse.createJson(search.readPage(batches)));

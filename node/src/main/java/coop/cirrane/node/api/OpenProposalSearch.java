@@ -49,7 +49,7 @@ final class OpenProposalSearch {
     memberId = request.findText("member_id").orElse(null);
     type = request.findText("type").orElse(null);
     key = request.findText("key").orElse(null);
-    keyPart = request.findText("key_contains").orElse("").toLowerCase(Locale.ROOT);
+    keyPart = SearchText.foldText(request.findText("key_contains").orElse(""));
     idPrefix = request.findText("id_prefix").orElse("").toLowerCase(Locale.ROOT);
     if (!idPrefix.isEmpty() && !ID_PREFIX.matcher(idPrefix).matches()) {
       throw new ApiException(ErrorCode.BAD_REQUEST, "id_prefix must be 8 to 64 hex digits");
@@ -127,6 +127,6 @@ final class OpenProposalSearch {
         && (keyPart.isEmpty()
             || proposal.changes().stream()
                 .map(KeyChange::key)
-                .anyMatch(text -> text.toLowerCase(Locale.ROOT).contains(keyPart)));
+                .anyMatch(text -> SearchText.foldText(text).contains(keyPart)));
   }
 }

@@ -2,9 +2,11 @@ package coop.cirrane.node.api;
 
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;
+import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.table.KeyValue;
 import java.time.Instant;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The present, for the answers of one request.
@@ -13,12 +15,21 @@ import java.util.Optional;
  * @param clockFault why {@code wallTimeMs} is known to be wrong, if it is
  */
 public record PresentTime(long wallTimeMs, long ledgerTimeMs, Optional<String> clockFault) {
-  private static final long MAX_UNREPORTED_LEAD_MS = 60_000;
+  /** Above what the tolerated offsets of a leader's clock and of this node's add up to. */
+  private static final long MAX_UNREPORTED_LEAD_MS = 10_000;
+
+  /**
+   * Returns how far the ledger's time is ahead of the clocks, or null if their offsets explain it.
+   */
+  @Nullable Long findLedgerLeadMs() {
+    long leadMs = ledgerTimeMs - wallTimeMs;
+    return clockFault.isPresent() || leadMs <= MAX_UNREPORTED_LEAD_MS ? null : leadMs;
+  }
 
   /** Returns a sentence and a space if new proposals can be late already, or else "". */
   String explainLedgerLead() {
-    long leadMs = ledgerTimeMs - wallTimeMs;
-    return clockFault.isPresent() || leadMs <= MAX_UNREPORTED_LEAD_MS
+    Long leadMs = findLedgerLeadMs();
+    return leadMs == null
         ? ""
         : "The ledger's time is %d s ahead of the clocks, so it refuses proposals with earlier deadlines; sign them with --deadline-from %s. "
             .formatted(leadMs / 1_000, Instant.ofEpochSecond(ledgerTimeMs / 1_000));
@@ -31,9 +42,21 @@ public record PresentTime(long wallTimeMs, long ledgerTimeMs, Optional<String> c
 
   /**
    * Returns the time that selects among the versions of a key, whose highest is {@code latest}. It
-   * throws an exception that a route reports as status 503, if a wrong clock would select.
+   * throws an exception that a route reports as status 503, if a wrong clock or a ledger time that
+   * is ahead would select.
    */
-  long getTimeMs(KeyValue latest) {
+  long getTimeMs(LedgerArchive archive, String type, String key, KeyValue latest) {
+    Long leadMs = findLedgerLeadMs();
+    if (leadMs != null
+        && latest.effectiveMs().orElse(0) > wallTimeMs
+        && !archive
+            .findValueInForce(type, key, latest, Long.MAX_VALUE, wallTimeMs)
+            .equals(archive.findValueInForce(type, key, latest, Long.MAX_VALUE, ledgerTimeMs))) {
+      throw new ApiException(
+          ErrorCode.UNAVAILABLE,
+          "this node cannot tell which version of the %s key \"%s\" is in force, because the ledger's time is %d s ahead of the clocks; ask for the value at an explicit time"
+              .formatted(type, key, leadMs / 1_000));
+    }
     return latest.effectiveMs().orElse(0) > ledgerTimeMs
         ? requireTimeMs("a scheduled value is in force")
         : Math.max(wallTimeMs, ledgerTimeMs);

@@ -29,11 +29,14 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The routes that take signed submissions and return receipts. */
 final class ProposalRoutes {
   /** An item of a few bytes can leave an error of hundreds, so the body's size is no bound. */
   private static final int MAX_BATCH_ITEM_COUNT = 262_144;
+
+  private static final long TIMEOUT_SECONDS = 30;
 
   private final FairLimiter<InetAddress> batchItemLimiter = new FairLimiter<>(MAX_BATCH_ITEM_COUNT);
   private final NodeAccess node;
@@ -50,9 +53,10 @@ final class ProposalRoutes {
   }
 
   void register(Router router) {
-    router.addPublicRoute("POST", "/v1/proposals", this::submitProposal);
+    router.addPublicRoute("POST", "/v1/proposals", this::submitProposal, "wait_ms", "known_epoch");
     router.addPublicRoute("POST", "/v1/proposals/batch", this::submitBatch);
-    router.addPublicRoute("GET", "/v1/proposals/{proposal_id}/receipt", this::getReceipt);
+    router.addPublicRoute(
+        "GET", "/v1/proposals/{proposal_id}/receipt", this::getReceipt, "wait_ms", "known_epoch");
     router.addPublicRoute("POST", "/v1/withdrawals", this::submitWithdrawal);
     router.addPublicRoute("POST", "/v1/evidence", this::submitEvidence);
   }
@@ -69,7 +73,31 @@ final class ProposalRoutes {
         waitMs == 0 ? OptionalLong.empty() : awaitDecision(request, proposal.id());
     return ledgerIndex.isPresent()
         ? createReceiptResponse(request, ledgerIndex.getAsLong(), knownEpoch)
-        : ApiResponse.createJson(202, result);
+        : acknowledgeSubmission(new StoredSubmission.OfProposal(proposal), proposal.id());
+  }
+
+  private ApiResponse acknowledgeSubmission(
+      StoredSubmission submission, @Nullable Digest proposalId) {
+    node.submissions()
+        .storeSubmission(submission)
+        .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .join();
+    return ApiResponse.createJson(202, SubmissionResult.create(proposalId, Optional.empty()));
+  }
+
+  /** Returns the result of an item of a batch, which is durable unless it has an error. */
+  private CompletableFuture<SubmissionResult> storeIfAccepted(
+      SignedProposal proposal, SubmissionResult result) {
+    return result.error() != null
+        ? CompletableFuture.completedFuture(result)
+        : node.submissions()
+            .storeSubmission(new StoredSubmission.OfProposal(proposal))
+            .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .handle(
+                (_, failure) ->
+                    SubmissionResult.create(
+                        proposal.id(),
+                        Optional.ofNullable(failure).map(ApiErrors::fromNodeFailure)));
   }
 
   private ApiResponse submitBatch(ApiRequest request) {
@@ -121,8 +149,10 @@ final class ProposalRoutes {
     for (JsonNode item : items) {
       try {
         checkArgument(item.isObject(), "a proposal must be an object");
+        SignedProposal proposal = Json.MAPPER.convertValue(item, SignedProposal.class);
         submissions.add(
-            startSubmission(request, Json.MAPPER.convertValue(item, SignedProposal.class)));
+            startSubmission(request, proposal)
+                .thenCompose(result -> storeIfAccepted(proposal, result)));
       } catch (IllegalArgumentException e) {
         submissions.add(
             CompletableFuture.completedFuture(
@@ -140,7 +170,7 @@ final class ProposalRoutes {
         request.getConnectionKey(),
         proposal,
         (id, error) -> result.complete(SubmissionResult.create(id, error)));
-    return result.orTimeout(30, TimeUnit.SECONDS);
+    return result.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
   private ApiResponse getReceipt(ApiRequest request) throws InterruptedException {
@@ -225,8 +255,8 @@ final class ProposalRoutes {
               + node.genesis().ledgerId());
     }
     submitToReplica(replica -> replica.submitWithdrawal(withdrawal));
-    return ApiResponse.createJson(
-        202, SubmissionResult.create(withdrawal.proposalId(), Optional.empty()));
+    return acknowledgeSubmission(
+        new StoredSubmission.OfWithdrawal(withdrawal), withdrawal.proposalId());
   }
 
   private ApiResponse submitEvidence(ApiRequest request) {
@@ -245,7 +275,7 @@ final class ProposalRoutes {
           "a signature of the evidence is invalid in epoch " + epoch.number());
     }
     submitToReplica(replica -> replica.submitEvidence(evidence));
-    return ApiResponse.createJson(202, SubmissionResult.create(null, Optional.empty()));
+    return acknowledgeSubmission(new StoredSubmission.OfEvidence(evidence), null);
   }
 
   /**

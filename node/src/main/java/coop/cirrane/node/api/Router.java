@@ -1,5 +1,7 @@
 package coop.cirrane.node.api;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** The registration point for HTTP routes. Thread-safe. */
 public final class Router {
@@ -22,21 +25,58 @@ public final class Router {
     ApiResponse handle(ApiRequest request) throws InterruptedException;
   }
 
-  /** {@code template} is a path in which a segment such as <code>{id}</code> is a parameter. */
-  public record Route(String method, String template, boolean isOperatorOnly, Handler handler) {}
+  /**
+   * @param template a path in which a segment such as <code>{id}</code> is a parameter
+   * @param queryNames the query parameters that it accepts, or null if it ignores the query
+   */
+  public record Route(
+      String method,
+      String template,
+      boolean isOperatorOnly,
+      @Nullable List<String> queryNames,
+      Handler handler) {}
 
   record Match(Route route, Map<String, String> pathParameters) {}
 
   private final List<Route> routes = new CopyOnWriteArrayList<>();
 
-  /** Adds a route that anyone who reaches the listener may call. */
-  public void addPublicRoute(String method, String template, Handler handler) {
-    routes.add(new Route(method, template, false, handler));
+  /**
+   * Adds a route that anyone who reaches the listener may call. It refuses a query parameter
+   * outside {@code queryNames}.
+   */
+  public void addPublicRoute(
+      String method, String template, Handler handler, String... queryNames) {
+    routes.add(new Route(method, template, false, List.of(queryNames), handler));
+  }
+
+  /**
+   * Adds a public route for browsers. It ignores the query, to which mail programs and other sites
+   * append parameters.
+   */
+  public void addPageRoute(String template, Handler handler) {
+    routes.add(new Route("GET", template, false, null, handler));
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} for an unknown or repeated parameter. Clients add
+   * {@code known_epoch} to any request, and it selects nothing, so every route accepts it.
+   */
+  static void checkQuery(Map<String, List<String>> parameters, List<String> queryNames) {
+    parameters.forEach(
+        (name, values) -> {
+          checkArgument(
+              queryNames.contains(name) || name.equals("known_epoch"),
+              "unknown parameter \"%s\"; this route has the parameters %s",
+              name,
+              queryNames);
+          checkArgument(values.size() == 1, "parameter %s appears more than once", name);
+        });
   }
 
   /** Adds a route that needs the operator token. */
-  public void addOperatorRoute(String method, String template, Handler handler) {
-    routes.add(new Route(method, template, true, handler));
+  public void addOperatorRoute(
+      String method, String template, Handler handler, String... queryNames) {
+    routes.add(new Route(method, template, true, List.of(queryNames), handler));
   }
 
   public List<Route> getRoutes() {

@@ -31,14 +31,18 @@ public final class ScheduleReader {
   /** Past the bound, the result has only the highest version. */
   public KeySchedule readSchedule(String type, String key) {
     KeyValue latest = archive.findLatestValue(type, key).orElse(null);
-    if (latest == null || latest.effectiveMs().orElse(0) <= present.getTimeMs(latest)) {
+    if (latest == null) {
+      return KeySchedule.EMPTY;
+    }
+    long nowMs = present.getTimeMs(archive, type, key, latest);
+    if (latest.effectiveMs().orElse(0) <= nowMs) {
       return KeySchedule.EMPTY;
     }
     if (latest.version() == 1 || !hasCapacity()) {
       valueLength += latest.value().length();
       return new KeySchedule(List.of(latest.toScheduledVersion()), latest.version() == 1);
     }
-    KeySchedule schedule = archive.readSchedule(type, key, latest, present.getTimeMs(latest));
+    KeySchedule schedule = archive.readSchedule(type, key, latest, nowMs);
     cost += 1 + schedule.versions().size();
     schedule.versions().forEach(version -> valueLength += version.value().length());
     return schedule;

@@ -93,9 +93,10 @@ final class StatusRoute {
     VersionStatus versions = charter.collectVersions();
     List<String> exhaustedQuotas = charter.listExhaustedQuotas();
     BallotHealth ballots = node.ballotHealth().get();
+    PresentTime present = gateway.readPresentTime();
     return new ClusterStatus(
         explainOwnFaults(status)
-            + gateway.readPresentTime().explainLedgerLead()
+            + present.explainLedgerLead()
             + ballots.explain()
             + progress
             + describePeerFaults(absences)
@@ -113,7 +114,8 @@ final class StatusRoute {
         absences.stream().map(Absence::toMissingNode).toList(),
         exhaustedQuotas,
         versions,
-        ballots);
+        ballots,
+        present.findLedgerLeadMs());
   }
 
   /** Returns the nodes that give no ballots, heaviest first. */

@@ -30,10 +30,12 @@ final class ValueRoutes {
   }
 
   void register(Router router) {
-    router.addPublicRoute("GET", "/v1/values", this::getValue);
-    router.addPublicRoute("GET", "/v1/keys", this::listKeys);
-    router.addPublicRoute("GET", "/v1/history", this::getHistory);
-    router.addPublicRoute("POST", "/v1/schedules", this::getSchedules);
+    router.addPublicRoute(
+        "GET", "/v1/values", this::getValue, "type", "key", "at_ms", "known_epoch");
+    router.addPublicRoute(
+        "GET", "/v1/keys", this::listKeys, "type", "prefix", "contains", "from", "limit");
+    router.addPublicRoute("GET", "/v1/history", this::getHistory, "type", "key", "before", "limit");
+    router.addPublicRoute("POST", "/v1/schedules", this::getSchedules, "in_force_version");
   }
 
   private ApiResponse getValue(ApiRequest request) throws InterruptedException {
@@ -68,7 +70,7 @@ final class ValueRoutes {
                     new ApiException(
                         ErrorCode.NOT_FOUND,
                         "no passed " + type + " proposal has set the key \"" + key + "\""));
-    long timeMs = atMs == Long.MAX_VALUE ? present.getTimeMs(latest) : atMs;
+    long timeMs = atMs == Long.MAX_VALUE ? present.getTimeMs(archive, type, key, latest) : atMs;
     KeyValue value =
         archive
             .findValueInForce(type, key, latest, atMs, timeMs)
@@ -124,7 +126,7 @@ final class ValueRoutes {
           long nowMs =
               archive
                   .findLatestValue(type, key)
-                  .map(present::getTimeMs)
+                  .map(latest -> present.getTimeMs(archive, type, key, latest))
                   .orElse(present.ledgerTimeMs());
           KeyHistory page = archive.readHistory(type, key, endIndex, pageSize, nowMs);
           return ApiResponse.createJson(

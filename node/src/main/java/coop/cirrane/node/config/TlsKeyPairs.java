@@ -3,7 +3,9 @@ package coop.cirrane.node.config;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.netty.handler.ssl.SslContext;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
@@ -11,7 +13,9 @@ import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.Certificate;
+import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.List;
 
 /**
  * Checks that a private key belongs to a certificate, which TLS itself shows only as failed
@@ -20,23 +24,34 @@ import java.security.spec.PKCS8EncodedKeySpec;
 public final class TlsKeyPairs {
   private TlsKeyPairs() {}
 
-  /** Reads the files with Netty's own parser, whose methods are protected. */
+  /** {@code key} belongs to the first certificate of {@code chain}. */
+  public record Pair(PrivateKey key, List<X509Certificate> chain) {}
+
+  /** Gives access to Netty's own parser, whose methods are protected. */
   private abstract static class PemReader extends SslContext {
-    static boolean isMatching(Path keyFile, Path certificateFile)
+    static Pair readPair(String keyPem, String certificatePem)
         throws IOException, GeneralSecurityException {
-      return TlsKeyPairs.isMatching(
-          toPrivateKey(keyFile.toFile(), null), toX509Certificates(certificateFile.toFile())[0]);
+      return new Pair(
+          toPrivateKey(
+              new ByteArrayInputStream(keyPem.getBytes(StandardCharsets.ISO_8859_1)), null),
+          List.of(
+              toX509Certificates(
+                  new ByteArrayInputStream(certificatePem.getBytes(StandardCharsets.ISO_8859_1)))));
     }
   }
 
-  public static void checkPemFiles(Path keyFile, Path certificateFile) throws IOException {
+  /** Parses the contents of two PEM files, whose paths serve only the error messages. */
+  public static Pair parsePem(
+      Path keyFile, String keyPem, Path certificateFile, String certificatePem) {
     try {
+      Pair pair = PemReader.readPair(keyPem, certificatePem);
       checkArgument(
-          PemReader.isMatching(keyFile, certificateFile),
+          isMatching(pair.key, pair.chain.getFirst()),
           "the key in %s does not match the first certificate in %s",
           keyFile,
           certificateFile);
-    } catch (GeneralSecurityException e) {
+      return pair;
+    } catch (IOException | GeneralSecurityException e) {
       throw new IllegalArgumentException(
           "the key in %s or the certificate in %s is invalid".formatted(keyFile, certificateFile),
           e);

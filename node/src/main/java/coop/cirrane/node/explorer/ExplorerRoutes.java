@@ -34,18 +34,16 @@ public final class ExplorerRoutes {
     // Locations are relative, so that a proxy can serve the node under a path prefix.
     addRedirect(router, "/", "explorer/");
     addRedirect(router, "/explorer", "explorer/");
-    router.addPublicRoute("GET", "/explorer/", _ -> readFile("explorer/", "index.html"));
+    router.addPageRoute("/explorer/", _ -> readFile("explorer/", "index.html"));
     for (String directory : DIRECTORIES) {
-      router.addPublicRoute(
-          "GET",
-          "/" + directory + "{file}",
-          request -> readFile(directory, request.getText("file")));
+      router.addPageRoute(
+          "/" + directory + "{file}", request -> readFile(directory, request.getText("file")));
     }
   }
 
   private static void addRedirect(Router router, String path, String location) {
-    router.addPublicRoute(
-        "GET", path, _ -> new ApiResponse.Content(302, Map.of("location", location), new byte[0]));
+    router.addPageRoute(
+        path, _ -> new ApiResponse.Content(302, Map.of("location", location), new byte[0]));
   }
 
   private static ApiResponse readFile(String directory, String fileName) {

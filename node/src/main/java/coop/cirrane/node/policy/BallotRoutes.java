@@ -43,7 +43,7 @@ public record BallotRoutes(
   public static final String PATH = "/v1/operator/ballots";
 
   public void register(Router router) {
-    router.addOperatorRoute("GET", PATH, this::listAwaiting);
+    router.addOperatorRoute("GET", PATH, this::listAwaiting, "after", "offset", "limit");
     router.addOperatorRoute("POST", PATH, this::castVotes);
   }
 

@@ -1,5 +1,6 @@
 package coop.cirrane.node.transport;
 
+import com.google.common.collect.Sets;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.NodeInfo;
@@ -28,6 +29,9 @@ final class PeerTable {
   private final Set<Digest> allowedKeyHashes = new HashSet<>();
   private final Set<Digest> retiredKeyHashes = new LinkedHashSet<>();
 
+  /** The keys for which {@link #isKnownKey} holds. Other threads read it. */
+  final AtomicInteger knownKeyCount = new AtomicInteger();
+
   final AtomicInteger connectedCount = new AtomicInteger();
   final AtomicLong connectedWeight = new AtomicLong();
 
@@ -52,6 +56,12 @@ final class PeerTable {
 
   void allowGuest(Digest keyHash) {
     allowedKeyHashes.add(keyHash);
+    updateKnownKeyCount();
+  }
+
+  private void updateKnownKeyCount() {
+    knownKeyCount.set(
+        Sets.union(nodesByKeyHash.keySet(), Sets.union(allowedKeyHashes, retiredKeyHashes)).size());
   }
 
   void addBootstrapPeer(String peerId, String address) {
@@ -117,6 +127,7 @@ final class PeerTable {
                 || (node.weight() == localWeight && node.nodeId().compareTo(localNodeId) > 0);
       }
     }
+    updateKnownKeyCount();
   }
 
   private void retire(Digest keyHash) {

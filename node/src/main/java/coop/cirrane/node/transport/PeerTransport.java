@@ -182,9 +182,15 @@ public final class PeerTransport implements AutoCloseable {
     peers.allowGuest(keyHash);
   }
 
+  /** Returns how many keys of other nodes, former nodes and guests may connect. Thread-safe. */
+  public int getKnownKeyCount() {
+    return peers.knownKeyCount.get();
+  }
+
   /** Connects to the nodes of {@code snapshot}. The keys that it drops stay allowed as guests. */
   public void setSnapshot(Snapshot snapshot) {
     peers.setSnapshot(snapshot);
+    FileDescriptors.warnIfLimitIsLow(getKnownKeyCount());
     duplicateGuard.setTotalWeight(snapshot.totalWeight());
     dialer.setPeers(peers.getAll());
   }
@@ -280,8 +286,7 @@ public final class PeerTransport implements AutoCloseable {
     if (dialedPeer == null) {
       unauthenticatedConnections.add(connection);
       if (unauthenticatedConnections.size()
-          > Math.min(
-              Limits.MAX_NODE_COUNT, FileDescriptors.getListenerShare(peers.getAll().size()))) {
+          > Math.min(Limits.MAX_NODE_COUNT, FileDescriptors.getListenerShare(getKnownKeyCount()))) {
         Connection oldest = unauthenticatedConnections.iterator().next();
         unauthenticatedConnections.remove(oldest);
         oldest.close();

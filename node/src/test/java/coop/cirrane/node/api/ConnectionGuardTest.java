@@ -18,7 +18,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ConnectionGuardTest {
-  private final ConnectionGuard.Totals totals = new ConnectionGuard.Totals(Integer.MAX_VALUE);
+  private int descriptorCount = Integer.MAX_VALUE;
+  private final ConnectionGuard.Totals totals = new ConnectionGuard.Totals(() -> descriptorCount);
   private final List<ChannelPromise> unsentWrites = new ArrayList<>();
   private int readCount;
 
@@ -48,6 +49,16 @@ class ConnectionGuardTest {
     EmbeddedChannel channel = openChannel(addressNumber);
     channel.write(createBytes(length));
     return channel.isOpen();
+  }
+
+  @Test
+  void followsAShareOfDescriptorsThatChanges() {
+    assertTrue(openChannel(1).isOpen());
+    assertTrue(openChannel(1).isOpen());
+    descriptorCount = 2;
+    assertFalse(openChannel(2).isOpen());
+    descriptorCount = 8;
+    assertTrue(openChannel(2).isOpen());
   }
 
   @Test

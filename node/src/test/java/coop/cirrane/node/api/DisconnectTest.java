@@ -47,7 +47,8 @@ class DisconnectTest {
           } finally {
             runningCount.decrementAndGet();
           }
-        });
+        },
+        "wait_ms");
     return runningCount;
   }
 

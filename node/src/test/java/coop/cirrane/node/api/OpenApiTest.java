@@ -63,9 +63,31 @@ class OpenApiTest {
           .forEach(
               route -> served.put(route.method() + " " + route.template(), route.isOperatorOnly()));
       assertEquals(served, documented);
+      cluster.getNode(0).getApi().getRouter().getRoutes().stream()
+          .filter(route -> route.queryNames() != null)
+          .forEach(this::assertQueryIsDocumented);
       callEveryOperation();
       assertEquals(documented.keySet(), calledOperations);
     }
+  }
+
+  private void assertQueryIsDocumented(Router.Route route) {
+    assertEquals(
+        route.queryNames().stream().sorted().toList(),
+        document
+            .path("paths")
+            .path(route.template())
+            .path(route.method().toLowerCase(Locale.ROOT))
+            .path("parameters")
+            .valueStream()
+            .map(
+                item ->
+                    item.has("$ref") ? document.at(item.get("$ref").asText().substring(1)) : item)
+            .filter(item -> item.path("in").asText().equals("query"))
+            .map(item -> item.get("name").asText())
+            .sorted()
+            .toList(),
+        route.template());
   }
 
   private void callEveryOperation() throws IOException {

@@ -24,7 +24,7 @@ class OpenTallyTest {
       SignedProposal proposal = chain.createProposal(ProposalType.DISPATCH_RULE, "key", "1");
       Digest batch = chain.openBatch(proposal);
       chain.vote(batch, "y", 0);
-      var routes = new OpenProposalRoutes(storage.getArchive(), null);
+      var routes = new OpenProposalRoutes(storage.getArchive(), null, null);
       var location = routes.findOpenLocation(chain.getState(), proposal.id()).orElseThrow();
       chain.vote(batch, "y", 1, 2, 3);
 

@@ -1,15 +1,20 @@
 package coop.cirrane.node.api;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.node.TestSupport;
+import coop.cirrane.node.config.ApiConfig;
 import coop.cirrane.node.config.TlsKey;
+import coop.cirrane.node.runtime.Resources;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -99,5 +104,52 @@ class ReadinessTest {
       cluster.stopNode(1);
       commitProposal(cluster, ProposalType.DISPATCH_RULE, "key", "1");
     }
+  }
+
+  @Test
+  void aFaultThatStartsDuringTheBarrierIsReported() throws Exception {
+    try (ApiCluster cluster = new ApiCluster(directory)) {
+      NodeAccess node = cluster.getNode(4).createNodeAccess();
+      AtomicInteger checkCount = new AtomicInteger();
+      NodeAccess failing =
+          new NodeAccess(
+              node.nodeId(),
+              node.genesis(),
+              node.scheme(),
+              node.replica(),
+              node.ledger(),
+              node.archive(),
+              node.meterRegistry(),
+              node.dataDirectory(),
+              node.peerBytesSent(),
+              node.peerReleases(),
+              node.fetchReceiptFromPeers(),
+              node.ballotHealth(),
+              () -> checkCount.getAndIncrement() == 0,
+              node.isBackfillUrgent(),
+              node.peerHealth(),
+              node.peerKeyCount(),
+              node.submissions());
+      try (Resources resources = new Resources()) {
+        ApiConfig config =
+            new ApiConfig(
+                TestSupport.reserveAddress(resources),
+                null,
+                null,
+                List.of(),
+                cluster.getNode(4).getConfig().api().operatorTokenFile());
+        int port = resources.add(new ApiServer(config, failing)).start().getPort();
+        HttpResponse<String> response = cluster.get(4, "http://127.0.0.1:" + port + "/v1/ready");
+        assertTrue(response.body().contains("signer is unreachable"), response.body());
+      }
+    }
+  }
+
+  @Test
+  void commitsOfOldBlocksDoNotStandInForABarrier() {
+    var start = new NodeMonitor.Progress(100_000, 79_000, 0);
+    assertFalse(start.followsQuorumSince(start));
+    assertFalse(new NodeMonitor.Progress(102_500, 81_500, 9).followsQuorumSince(start));
+    assertTrue(new NodeMonitor.Progress(102_500, 101_000, 9).followsQuorumSince(start));
   }
 }

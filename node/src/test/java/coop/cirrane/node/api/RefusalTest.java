@@ -79,7 +79,9 @@ class RefusalTest {
             real.ballotHealth(),
             real.isSignerConnected(),
             () -> false,
-            real.peerHealth());
+            real.peerHealth(),
+            real.peerKeyCount(),
+            real.submissions());
     ReplicaGateway gateway = new ReplicaGateway(node);
     try (ProposalIntake intake =
         new ProposalIntake(

@@ -22,7 +22,7 @@ class StreamSocketTest {
   @SuppressWarnings("NullAway") // A ping uses none of the services that are null.
   void aPingReleasesBufferedBytesOnlyOutsideAMessage(boolean sendsFragment) {
     InetAddress address = InetAddress.getLoopbackAddress();
-    ConnectionGuard.Totals totals = new ConnectionGuard.Totals(Integer.MAX_VALUE);
+    ConnectionGuard.Totals totals = new ConnectionGuard.Totals(() -> Integer.MAX_VALUE);
     ConnectionGuard guard = new ConnectionGuard(totals, address);
     EmbeddedChannel channel =
         new EmbeddedChannel(

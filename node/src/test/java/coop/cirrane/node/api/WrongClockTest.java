@@ -1,6 +1,7 @@
 package coop.cirrane.node.api;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.client.MemberSigner;
@@ -107,14 +108,25 @@ class WrongClockTest {
   }
 
   @Test
-  void statusNamesALedgerTimeThatIsAhead(@TempDir Path directory) throws IOException {
+  void aLedgerTimeThatIsAheadIsReportedAndSelectsNoVersion(@TempDir Path directory)
+      throws IOException {
     try (ApiCluster started = new ApiCluster(directory)) {
       cluster = started;
-      commitValue("key", "1", Instant.now());
+      commitValue("old", "1", Instant.now().minus(Duration.ofDays(50)));
+      commitValue("old", "2", Instant.now().plus(Duration.ofDays(1)));
+      commitValue("key", "1", Instant.now().minusSeconds(60));
+      assertFalse(cluster.get(0, "/v1/status").body().contains("ledger_lead_ms"));
       IntStream.range(0, 5).forEach(index -> cluster.setClockOffset(index, Duration.ofDays(-40)));
       TestSupport.waitUntil(
           "status names the remedy",
           () -> cluster.get(0, "/v1/status").body().contains("--deadline-from"));
+      assertTrue(cluster.get(0, "/v1/status").body().contains("\"ledger_lead_ms\":"));
+      for (String route : List.of("values", "history", "keys")) {
+        HttpResponse<String> response = query(0, route, "key");
+        assertEquals(503, response.statusCode(), route);
+        assertTrue(response.body().contains("ahead of the clocks"), response.body());
+        assertEquals(200, query(0, route, "old").statusCode(), route);
+      }
     }
   }
 }

@@ -28,11 +28,15 @@ class TlsKeyTest {
     Path keyFile =
         writePem(directory.resolve("key.pem"), "PRIVATE KEY", key.privateKey().getEncoded());
     Path certificateFile = directory.resolve("certificate.pem");
-    TlsKeyPairs.checkPemFiles(
-        keyFile, writePem(certificateFile, "CERTIFICATE", key.certificate().getEncoded()));
+    parseFiles(keyFile, writePem(certificateFile, "CERTIFICATE", key.certificate().getEncoded()));
     writePem(certificateFile, "CERTIFICATE", TlsKey.generate().certificate().getEncoded());
-    assertThrows(
-        IllegalArgumentException.class, () -> TlsKeyPairs.checkPemFiles(keyFile, certificateFile));
+    assertThrows(IllegalArgumentException.class, () -> parseFiles(keyFile, certificateFile));
+  }
+
+  private static void parseFiles(Path keyFile, Path certificateFile) throws IOException {
+    var _ =
+        TlsKeyPairs.parsePem(
+            keyFile, Files.readString(keyFile), certificateFile, Files.readString(certificateFile));
   }
 
   private static Path writePem(Path file, String label, byte[] content) throws IOException {

@@ -222,6 +222,18 @@ class PeerTransportTest {
   }
 
   @Test
+  void countsTheKeysOfAddedNodesFormerNodesAndGuests() throws IOException {
+    Endpoint node = fixture.start(0, fixture.keys.get(0), LEDGER_ID, fixture.nodes.subList(0, 4));
+    assertEquals(3, node.transport.getKnownKeyCount());
+    node.run(() -> node.transport.allowGuest(Digest.ZERO));
+    assertEquals(4, node.transport.getKnownKeyCount());
+    node.run(() -> node.transport.setSnapshot(fixture.createSnapshot(fixture.nodes)));
+    assertEquals(5, node.transport.getKnownKeyCount());
+    node.run(() -> node.transport.setSnapshot(fixture.createSnapshot(fixture.nodes.subList(0, 4))));
+    assertEquals(5, node.transport.getKnownKeyCount());
+  }
+
+  @Test
   void dialsChangedAddressByHostName() throws IOException {
     Endpoint node = startWithoutDialing(0);
     Endpoint moved = startWithoutDialing(1);

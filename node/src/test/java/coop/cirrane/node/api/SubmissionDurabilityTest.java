@@ -1,0 +1,69 @@
+package coop.cirrane.node.api;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.core.receipt.Receipt;
+import coop.cirrane.node.TestSupport;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SubmissionDurabilityTest {
+  private static Outcome awaitOutcome(ApiCluster cluster, SignedProposal proposal) {
+    HttpResponse<String> response =
+        cluster.get(0, "/v1/proposals/" + proposal.id() + "/receipt?wait_ms=60000");
+    assertEquals(200, response.statusCode(), response.body());
+    return ((Entry.Decision) Json.parse(response.body(), Receipt.class).entry().content())
+        .outcome();
+  }
+
+  @Test
+  void receivedSubmissionsSurviveAStopOfEveryNode(@TempDir Path directory) throws IOException {
+    try (ApiCluster cluster = new ApiCluster(directory)) {
+      for (int index = 0; index < 4; index++) {
+        cluster.stopNode(index);
+      }
+      SignedProposal single = cluster.createProposal("single", "1");
+      SignedProposal awaited = cluster.createProposal("awaited", "1");
+      SignedProposal batched = cluster.createProposal("batched", "1");
+      SignedProposal withdrawn = cluster.createProposal("open", "1");
+      Withdrawal withdrawal =
+          Withdrawal.sign(
+              cluster.getGenesis().ledgerId(),
+              withdrawn.id(),
+              cluster.getMemberKey(0).toPrivateKey());
+      assertEquals(202, cluster.post(4, "/v1/proposals", single).statusCode());
+      assertEquals(202, cluster.post(4, "/v1/proposals?wait_ms=10", awaited).statusCode());
+      assertEquals(
+          202, cluster.post(4, "/v1/proposals/batch", List.of(batched, withdrawn)).statusCode());
+      assertEquals(202, cluster.post(4, "/v1/withdrawals", withdrawal).statusCode());
+      assertEquals(202, cluster.post(4, "/v1/evidence", cluster.createEvidence()).statusCode());
+      // The first start finds no quorum, so the node cannot forward anything before its second
+      // stop.
+      cluster.stopNode(4);
+      cluster.launchNodes(4);
+      cluster.stopNode(4);
+      cluster.startNodes(0, 1, 2, 3, 4);
+
+      for (SignedProposal proposal : List.of(single, awaited, batched)) {
+        assertEquals(Outcome.PASSED, awaitOutcome(cluster, proposal));
+      }
+      assertEquals(Outcome.WITHDRAWN, awaitOutcome(cluster, withdrawn));
+      TestSupport.waitUntil(
+          "the ledger holds the evidence",
+          () -> cluster.get(0, "/v1/evidence").body().contains("node-4"));
+      TestSupport.waitUntil(
+          "the node has released the submissions",
+          () ->
+              cluster.get(4, "/metrics").body().contains("\ncirrane_api_stored_submissions 0.0\n"));
+    }
+  }
+}
