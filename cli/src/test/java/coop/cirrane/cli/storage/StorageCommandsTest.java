@@ -85,15 +85,17 @@ class StorageCommandsTest {
     runCommand(0, "backup", "--data-dir", data, "--output", backup);
   }
 
-  /** Like the directory of a node that stopped cleanly, the fixture has no page copy. */
   @Test
-  void knownIssueABackupAfterACleanStopOmitsALostNewestFile() throws IOException {
-    JsonNode whole =
-        runCommand(0, "backup", "--data-dir", data, "--output", directory.resolve("a"));
+  void backupReportsANewestFileThatWasLostAfterACleanStop() throws IOException {
+    runCommand(0, "backup", "--data-dir", data, "--output", directory.resolve("a"));
+    Path restored = directory.resolve("restored");
+    runCommand(0, "restore", "--from", directory.resolve("a"), "--data-dir", restored);
+    runCommand(0, "backup", "--data-dir", restored, "--output", directory.resolve("b"));
+    // The marker of that clean stop also fits the fixture, which has several files.
+    Files.copy(restored.resolve("segments/synced-height"), data.resolve("segments/synced-height"));
+    runCommand(0, "backup", "--data-dir", data, "--output", directory.resolve("c"));
     Files.delete(segments.getLast());
-    JsonNode prefix =
-        runCommand(0, "backup", "--data-dir", data, "--output", directory.resolve("b"));
-    assertTrue(prefix.get("block_count").asLong() < whole.get("block_count").asLong());
+    runCommand(1, "backup", "--data-dir", data, "--output", directory.resolve("d"));
   }
 
   @Test

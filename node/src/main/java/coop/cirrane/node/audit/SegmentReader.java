@@ -105,7 +105,7 @@ final class SegmentReader implements Closeable {
   /** Returns the highest intact block of {@code directory} up to {@code maxHeight}. */
   static Optional<ArchivedBlock> findLastBlock(Path directory, long maxHeight) throws IOException {
     for (var entry : listSegments(directory).headMap(maxHeight, true).descendingMap().entrySet()) {
-      try (SegmentContents contents = new SegmentContents(entry.getValue(), entry.getKey())) {
+      try (SegmentContents contents = SegmentContents.readWholeFile(entry.getValue())) {
         if (contents.getCount() > 0) {
           return Optional.ofNullable(
                   contents.readRecord(
@@ -140,7 +140,7 @@ final class SegmentReader implements Closeable {
 
   private long findLastHeadHeight() throws IOException {
     for (var entry : files.descendingMap().entrySet()) {
-      try (SegmentContents contents = new SegmentContents(entry.getValue(), entry.getKey())) {
+      try (SegmentContents contents = SegmentContents.readWholeFile(entry.getValue())) {
         for (int index = contents.getCount() - 1; index >= 0; index--) {
           byte[] payload = contents.readRecord(entry.getKey() + index);
           if (payload != null && ArchivedBlock.hasHead(payload)) {
@@ -156,6 +156,11 @@ final class SegmentReader implements Closeable {
   byte @Nullable [] readNext() throws IOException {
     while (file != null || openNextFile()) {
       SegmentFile current = requireNonNull(file);
+      // A repair that splits a file writes the second part first, and can fail before the first.
+      if (files.containsKey(nextHeight) && current.readSealedCount() > count) {
+        close();
+        continue;
+      }
       long length = current.getLength();
       byte[] payload = count < offsets.length ? current.readPayload(offset, nextHeight) : null;
       if (payload != null) {

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  *       if another follows.
  * </ul>
  */
-public final class AppendLogReader implements Closeable {
+public final class AppendLogReader implements RecordSource, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(AppendLogReader.class);
   private static final int WINDOW_PAGE_COUNT = 64;
 
@@ -77,7 +77,7 @@ public final class AppendLogReader implements Closeable {
     return hasDamage;
   }
 
-  /** Returns the next record, or null at the end. */
+  @Override
   public byte @Nullable [] readRecord() throws IOException {
     while (!payload.hasRemaining()) {
       if (!readNextAppend()) {

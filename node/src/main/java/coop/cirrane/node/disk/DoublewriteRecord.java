@@ -1,17 +1,16 @@
 package coop.cirrane.node.disk;
 
+import static coop.cirrane.node.disk.PageReader.PAGE_BYTES;
+
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
 
 /**
- * A copy of the pages that one append to the signing journal writes. See
+ * A copy of the pages that one append to a {@link LegacyJournal} wrote. See
  * journal/torn-journal-sector.md.
  */
 final class DoublewriteRecord {
-  /** An interrupted write can damage every page that it touches. */
-  static final int PAGE_BYTES = 4_096;
-
   private static final int SECTOR_BYTES = 512;
   private static final byte FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = 1 + 5 * Integer.BYTES;
@@ -28,24 +27,11 @@ final class DoublewriteRecord {
    * @param prefixChecksum the CRC-32C of the journal before {@code pageOffset}
    * @param pages the journal from {@code pageOffset} to the end of the write
    */
-  DoublewriteRecord(int oldFileSize, int pageOffset, int prefixChecksum, byte[] pages) {
+  private DoublewriteRecord(int oldFileSize, int pageOffset, int prefixChecksum, byte[] pages) {
     this.oldFileSize = oldFileSize;
     this.pageOffset = pageOffset;
     this.prefixChecksum = prefixChecksum;
     this.pages = pages;
-  }
-
-  byte[] toBytes() {
-    ByteBuffer output =
-        ByteBuffer.allocate(HEADER_BYTES + pages.length)
-            .putInt(0)
-            .put(FORMAT_VERSION)
-            .putInt(oldFileSize)
-            .putInt(pageOffset)
-            .putInt(prefixChecksum)
-            .putInt(pages.length)
-            .put(pages);
-    return output.putInt(0, Checksums.computeCrc32c(output.position(Integer.BYTES))).array();
   }
 
   /** Returns the record at the start of {@code content}, unless it is cleared or damaged. */
@@ -103,7 +89,7 @@ final class DoublewriteRecord {
     for (int offset = start; offset < end; offset++) {
       if (actual[offset] != 0 && actual[offset] != expected[offset]) {
         unexpectedCount++;
-        lineByteCount += JournalFormat.isLineByte(actual[offset]) ? 1 : 0;
+        lineByteCount += LegacyJournal.isLineByte(actual[offset]) ? 1 : 0;
       }
     }
     return lineByteCount > 0 && 2 * lineByteCount >= unexpectedCount;

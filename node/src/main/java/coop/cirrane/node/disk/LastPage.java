@@ -1,12 +1,16 @@
 package coop.cirrane.node.disk;
 
+import static coop.cirrane.node.disk.PageReader.PAGE_BYTES;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.DecodingException;
+import coop.cirrane.core.codec.Encodable;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -14,6 +18,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -21,19 +26,22 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The synced bytes in the last page of a log file, which a torn append can destroy. The log's
- * records must have checksums. See journal/torn-block-page.md.
+ * records must have checksums. The segments need it because they are not padded. See
+ * journal/torn-block-page.md.
  */
 public final class LastPage {
   /** Starts the name of each file that holds a copy. It is in the directory of the log's files. */
   public static final String FILE_NAME = "last-page";
 
   private static final Logger LOG = LoggerFactory.getLogger(LastPage.class);
-  private static final int PAGE_BYTES = DoublewriteRecord.PAGE_BYTES;
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_NAME_BYTES = 255;
 
-  /** With a constant size, a sync needs no metadata write. */
-  private static final int FILE_BYTES = 2 * PAGE_BYTES;
+  /** A copy is the only record of an {@link AppendLog}. This size fills two of its pages. */
+  private static final int RECORD_BYTES = 2 * LogPage.BODY_BYTES - Integer.BYTES;
+
+  /** The releases up to 0.3.0 wrote the bare record to a file of this size. */
+  private static final int LEGACY_FILE_BYTES = 2 * PAGE_BYTES;
 
   private final Path logFile;
   private final long endOffset;
@@ -53,12 +61,10 @@ public final class LastPage {
 
   /** Reads the part of {@code logFile} from the last page boundary to {@code endOffset}. */
   public static LastPage readPage(Path logFile, long endOffset) throws IOException {
-    byte[] bytes = new byte[(int) (endOffset % PAGE_BYTES)];
-    try (RandomAccessFile input = new RandomAccessFile(logFile.toFile(), "r")) {
-      input.seek(endOffset - bytes.length);
-      input.readFully(bytes);
+    int byteCount = (int) (endOffset % PAGE_BYTES);
+    try (PageReader reader = new PageReader(logFile)) {
+      return new LastPage(logFile, endOffset, reader.readBytes(endOffset - byteCount, byteCount));
     }
-    return new LastPage(logFile, endOffset, bytes);
   }
 
   /** Overwrites and syncs the copy. Requires that the log is synced up to {@link #endOffset}. */
@@ -71,18 +77,17 @@ public final class LastPage {
             .writeBytes(bytes)
             .toBytes();
     ByteBuffer content =
-        ByteBuffer.allocate(FILE_BYTES)
+        ByteBuffer.allocate(RECORD_BYTES)
             .put(payload)
             .putInt(Checksums.computeCrc32c(ByteBuffer.wrap(payload)));
     Path file = logFile.resolveSibling(copyName);
-    boolean isNew = !Files.exists(file);
-    try (FileChannel channel =
-        FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-      DurableFiles.writeFully(channel, content.rewind(), 0);
-      channel.force(false);
+    List<Encodable> records = List.of(AppendLog.toRecord(content.array()));
+    if (file.toFile().length() <= LEGACY_FILE_BYTES) {
+      AppendLog.create(file, records).close();
+      return;
     }
-    if (isNew) {
-      DurableFiles.syncParent(file);
+    try (AppendLog log = AppendLog.reuse(file)) {
+      log.append(records);
     }
   }
 
@@ -94,19 +99,14 @@ public final class LastPage {
     return endOffset;
   }
 
-  /** Returns nothing if the copy is missing, torn or unreadable. */
-  public static Optional<LastPage> readCopy(Path copyFile) {
-    try {
-      return readCopyOrThrow(copyFile);
-    } catch (IOException _) {
-      return Optional.empty();
-    }
-  }
-
   /** Returns nothing if the copy is missing or torn, and throws if it is unreadable. */
-  public static Optional<LastPage> readCopyOrThrow(Path copyFile) throws IOException {
+  public static Optional<LastPage> readCopy(Path copyFile) throws IOException {
     try {
-      ByteReader reader = new ByteReader(Files.readAllBytes(copyFile));
+      byte[] record =
+          Files.size(copyFile) <= LEGACY_FILE_BYTES
+              ? PageReader.readAllBytes(copyFile)
+              : Iterables.getFirst(AppendLogReader.readRecords(copyFile), new byte[0]);
+      ByteReader reader = new ByteReader(requireNonNull(record));
       int version = reader.readByte();
       String name = reader.readString(MAX_NAME_BYTES);
       long endOffset = reader.readLong();
@@ -138,20 +138,20 @@ public final class LastPage {
    * {@link #endOffset} as synced.
    */
   void repairTornAppend(RecordScanner scanner) throws IOException {
-    if (UnreadablePages.isUnreadable(logFile)) {
+    if (Files.exists(logFile)) {
       try {
-        long unreadableOffset = copyLogToCandidate();
-        if (unreadableOffset < getPageOffset()) { // No append tears such a page.
-          throw new IOException(
-              UnreadablePages.formatReadError(logFile)
-                  + ": read failed at offset "
-                  + unreadableOffset);
+        List<Long> unreadableOffsets = copyLogToCandidate();
+        // No append tears an earlier page.
+        if (unreadableOffsets.stream().anyMatch(offset -> offset < getPageOffset())) {
+          throw createReadError(unreadableOffsets);
         }
-        if (unreadableOffset == getPageOffset()) {
+        if (unreadableOffsets.contains(getPageOffset())) {
           writeBytesToCandidate();
         }
-        DurableFiles.renameFile(getCandidatePath(), logFile);
-        LOG.warn("Replaced the unreadable pages of the last append to {}", logFile);
+        if (!unreadableOffsets.isEmpty()) {
+          DurableFiles.renameFile(getCandidatePath(), logFile);
+          LOG.warn("Replaced the unreadable pages of the last append to {}", logFile);
+        }
       } finally {
         Files.deleteIfExists(getCandidatePath());
       }
@@ -164,12 +164,18 @@ public final class LastPage {
       return;
     }
     try {
-      long unreadableOffset = copyLogToCandidate();
+      List<Long> unreadableOffsets = copyLogToCandidate();
+      // Several errors can be an outage. The record that ends in the copied page would then be
+      // whole
+      // neither in the orphan nor in the repaired file.
+      if (unreadableOffsets.stream().filter(offset -> offset <= getPageOffset()).count() > 1) {
+        throw createReadError(unreadableOffsets);
+      }
       writeBytesToCandidate();
       Set<?> oldRecords = scanner.scanRecords(logFile, logFile);
       Set<?> newRecords = scanner.scanRecords(logFile, getCandidatePath());
       if (newRecords.size() > oldRecords.size() && newRecords.containsAll(oldRecords)) {
-        if (unreadableOffset != Long.MAX_VALUE) {
+        if (!unreadableOffsets.isEmpty()) {
           Path orphan = Files.createLink(DurableFiles.findOrphanPath(logFile), logFile);
           DurableFiles.syncParent(orphan);
           LOG.warn("Cannot read all of {}; repairing it and keeping it as {}", logFile, orphan);
@@ -181,9 +187,16 @@ public final class LastPage {
     }
   }
 
-  private long copyLogToCandidate() throws IOException {
-    try (RandomAccessFile input = new RandomAccessFile(logFile.toFile(), "r")) {
-      return UnreadablePages.copyFile(input, getCandidatePath());
+  private IOException createReadError(List<Long> unreadableOffsets) {
+    return new IOException(
+        PageReader.formatReadError(logFile)
+            + ": reads fail from offset "
+            + unreadableOffsets.getFirst());
+  }
+
+  private List<Long> copyLogToCandidate() throws IOException {
+    try (PageReader reader = new PageReader(logFile)) {
+      return reader.copyTo(getCandidatePath());
     }
   }
 

@@ -12,8 +12,9 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LongSummaryStatistics;
+import java.util.List;
 import java.util.function.LongConsumer;
 
 /**
@@ -69,9 +70,9 @@ public final class PageReader implements Closeable {
     } catch (EOFException e) {
       throw e;
     } catch (IOException e) {
-      LongSummaryStatistics unreadableOffsets = new LongSummaryStatistics();
-      readEachPage(offset, bytes, unreadableOffsets);
-      if (unreadableOffsets.getCount() > 0) {
+      List<Long> unreadableOffsets = new ArrayList<>();
+      readEachPage(offset, bytes, unreadableOffsets::add);
+      if (!unreadableOffsets.isEmpty()) {
         throw e;
       }
     }
@@ -92,18 +93,18 @@ public final class PageReader implements Closeable {
   /**
    * Writes the whole file, as {@link #readRange} returns it, to {@code target}.
    *
-   * @return the offset of the first unreadable page, or {@link Long#MAX_VALUE}
+   * @return the offsets of the unreadable pages, ascending
    */
-  public long copyTo(Path target) throws IOException {
+  public List<Long> copyTo(Path target) throws IOException {
     long length = getLength();
-    LongSummaryStatistics unreadableOffsets = new LongSummaryStatistics();
+    List<Long> unreadableOffsets = new ArrayList<>();
     try (OutputStream output = Files.newOutputStream(target)) {
       for (long start = 0; start < length; start += WINDOW_BYTES) {
         int byteCount = (int) Math.min(length - start, WINDOW_BYTES);
-        output.write(readRange(start, byteCount, unreadableOffsets));
+        output.write(readRange(start, byteCount, unreadableOffsets::add));
       }
     }
-    return unreadableOffsets.getMin();
+    return unreadableOffsets;
   }
 
   private void readEachPage(long offset, byte[] bytes, LongConsumer onUnreadableOffset) {

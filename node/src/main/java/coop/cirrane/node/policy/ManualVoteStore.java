@@ -3,11 +3,13 @@ package coop.cirrane.node.policy;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.node.disk.DurableFiles;
@@ -95,17 +97,13 @@ final class ManualVoteStore implements AutoCloseable {
         DurableFiles.createDirectories(directory);
         opened = new RocksDatabase(directory, CACHE_BYTES, _ -> {});
       } catch (RocksDBException e) {
-        String reason = String.valueOf(e.getMessage());
-        // A lock, a permission or a full disk is no reason to delete acknowledged votes.
-        throw RocksDatabase.isCorruption(e) || reason.contains("No such file")
-            ? createUnreadableError(reason, e)
-            : new IOException("cannot open " + directory + ": " + reason, e);
+        throw createOpenError(e);
       }
       try {
         checkWriteCount(opened);
       } catch (IOException | RuntimeException e) {
         opened.close();
-        throw createUnreadableError(String.valueOf(e.getMessage()), e);
+        throw createOpenError(e);
       }
       database = opened;
     }
@@ -122,7 +120,8 @@ final class ManualVoteStore implements AutoCloseable {
     Path file = directory.resolve(WRITE_COUNT_FILE_NAME);
     long acknowledgedCount = Files.exists(file) ? decodeWriteCount(Files.readAllBytes(file)) : 0;
     if (writeCount < acknowledgedCount) {
-      throw new IOException("it holds " + writeCount + " of " + acknowledgedCount + " writes");
+      throw new DecodingException(
+          "it holds " + writeCount + " of " + acknowledgedCount + " writes");
     }
   }
 
@@ -140,13 +139,27 @@ final class ManualVoteStore implements AutoCloseable {
     checkArgument(version == ROW_VERSION, "version must be %s, got %s", ROW_VERSION, version);
   }
 
-  private IOException createUnreadableError(String reason, Exception cause) {
+  /**
+   * A lock, a permission, a full disk or a read error is no reason to delete acknowledged votes.
+   */
+  private IOException createOpenError(Exception failure) {
+    String reason = String.valueOf(failure.getMessage());
+    boolean isCorrupt =
+        failure instanceof DecodingException
+            || (Throwables.getRootCause(failure) instanceof RocksDBException cause
+                && (RocksDatabase.isCorruption(cause) || reason.contains("No such file")));
     return new IOException(
-        directory
-            + " is unreadable ("
-            + reason
-            + "); delete it, start the node and cast the open votes again",
-        cause);
+        isCorrupt
+            ? directory
+                + " is unreadable ("
+                + reason
+                + "); delete it, start the node and cast the open votes again"
+            : "cannot open "
+                + directory
+                + " ("
+                + reason
+                + "); it holds acknowledged votes, so keep it, remove the cause and start again",
+        failure);
   }
 
   private static byte[] toKey(Digest proposalId) {

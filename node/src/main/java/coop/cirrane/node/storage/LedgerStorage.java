@@ -15,6 +15,7 @@ import coop.cirrane.node.storage.database.BufferedDatabase;
 import coop.cirrane.node.storage.database.RocksDatabase;
 import coop.cirrane.node.storage.segment.PageCopyFiles;
 import coop.cirrane.node.storage.segment.SegmentLog;
+import coop.cirrane.node.storage.segment.SyncedHeightFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -55,6 +56,7 @@ public final class LedgerStorage implements Closeable {
   private final SegmentLog log;
   private final BufferedDatabase database;
   private final DiskLedgerStore store;
+  private final DamagedHeightsFile damagedHeightsFile;
   private final StateMachine ledger;
   private final DiskLedgerArchive archive;
   private final Consumer<StorageException> onFailure;
@@ -93,6 +95,7 @@ public final class LedgerStorage implements Closeable {
     store.recordReferences(ledger.getFinalizedState());
     replayLog();
     replayOrphanedBlocks();
+    damagedHeightsFile = new DamagedHeightsFile(log.getDirectory(), store);
   }
 
   /**
@@ -159,8 +162,7 @@ public final class LedgerStorage implements Closeable {
         return new RocksDatabase(
             Files.createDirectories(directory), BLOCK_CACHE_BYTES, onCorruption);
       } catch (RocksDBException e) {
-        if (isCorrupt
-            || !(RocksDatabase.isCorruption(e) || RocksDatabase.lacksManifest(directory))) {
+        if (isCorrupt || !(RocksDatabase.isDamage(e) || RocksDatabase.lacksManifest(directory))) {
           throw new StorageException("cannot open the index in " + directory, e);
         }
         isCorrupt = true;
@@ -234,6 +236,7 @@ public final class LedgerStorage implements Closeable {
       boolean hasWritten = database.flush(isSynced);
       unsyncedFlushCount = isSynced ? 0 : unsyncedFlushCount + (hasWritten ? 1 : 0);
       log.evictOldFile();
+      damagedHeightsFile.saveHeights();
     } catch (RuntimeException e) {
       flushThread.shutdown();
       onFailure.accept(
@@ -288,9 +291,11 @@ public final class LedgerStorage implements Closeable {
     flushThread.close();
     try (log;
         rocksDatabase) {
+      damagedHeightsFile.saveHeights();
       if (database.isUsable()) {
         database.flush(true);
         log.sync();
+        SyncedHeightFile.raiseHeight(log.getDirectory(), store.getManifest().tip().height());
         // After any other stop, the next start needs the copies.
         for (PageCopyFiles copyFiles : PageCopyFiles.values()) {
           log.deletePageCopies(copyFiles);

@@ -1,16 +1,13 @@
 package coop.cirrane.node.disk;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Streams;
-import com.google.common.io.MoreFiles;
 import coop.cirrane.consensus.host.ClaimChunk;
 import coop.cirrane.consensus.host.ClaimChunk.Target;
 import coop.cirrane.node.storage.TestFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -62,27 +59,10 @@ class ClaimFilesTest {
   }
 
   @Test
-  void keepsAPrefixOfADamagedFileAndAppendsAfterIt() throws IOException {
-    appendChunk(1, false);
-    appendChunk(2, false);
-    Path file = directory.resolve("current");
-    byte[] content = Files.readAllBytes(file);
-    for (int index = 0; index < content.length; index++) {
-      byte[] flipped = content.clone();
-      flipped[index] ^= 1;
-      for (byte[] damaged : List.of(flipped, Arrays.copyOf(content, index))) {
-        Files.write(file, damaged);
-        appendChunk(3, false);
-        assertTrue(List.of(List.of(3), List.of(1, 3)).contains(loadNumbers()), "offset " + index);
-      }
-    }
-  }
-
-  @Test
   void opensAFileThatExceedsTheLargestArray() throws IOException {
     appendChunk(1, false);
     try (RandomAccessFile file =
-        new RandomAccessFile(directory.resolve("current").toFile(), "rw")) {
+        new RandomAccessFile(directory.resolve("current.log").toFile(), "rw")) {
       file.setLength(3L << 30);
     }
     assertEquals(List.of(1), loadNumbers());
@@ -136,14 +116,14 @@ class ClaimFilesTest {
 
   /** Writes to {@code image} what a power loss during an append to each file leaves. */
   private void tearNextAppends(ClaimFiles files, Path image) throws IOException {
-    long currentSize = Files.size(directory.resolve("current"));
-    long pendingSize = Files.size(directory.resolve("pending"));
+    DiskImage before = DiskImage.readDirectory(directory);
     files.append(new ClaimChunk(Target.CURRENT_GENERATION, new byte[] {9}));
     files.append(new ClaimChunk(Target.PENDING, new byte[] {9}));
-    for (Path file : MoreFiles.listFiles(directory)) {
-      Files.copy(file, image.resolve(file.getFileName()));
+    files.sync();
+    DiskImage after = DiskImage.readDirectory(directory);
+    after.replaceDirectory(image);
+    for (DiskImage.Page page : after.listChangedPages(before)) {
+      TestFiles.scramblePage(image.resolve(page.fileName()), page.offset());
     }
-    TestFiles.scramblePage(image.resolve("current"), currentSize);
-    TestFiles.scramblePage(image.resolve("pending"), pendingSize);
   }
 }

@@ -1,24 +1,21 @@
 package coop.cirrane.node.disk;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Bytes;
 import coop.cirrane.consensus.signing.JournalRecord;
-import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.codec.Fuzzer;
 import coop.cirrane.core.codec.RandomValues;
 import coop.cirrane.core.vote.EpochView;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
+/** The formats of the releases up to 0.3.0. {@link AppendLogTest} fuzzes the current one. */
 class DiskFuzzTest {
   private final Random random = new Random(1);
   private final RandomValues values = new RandomValues(random);
@@ -31,30 +28,29 @@ class DiskFuzzTest {
             new JournalRecord.SignedSheet(EpochView.FIRST, values.nextSheet()));
     byte[] content =
         Bytes.concat(
-            JournalFormat.encodeFile(records.subList(0, 1)),
-            JournalFormat.encodeLine(records.subList(1, 2)),
+            LegacyJournalWriter.encodeFile(records.subList(0, 1)),
+            LegacyJournalWriter.encodeLine(records.subList(1, 2)),
             new byte[32]);
     Fuzzer.fuzzBinary(
         content,
         random,
         5_000,
-        input -> assertTrue(records.containsAll(JournalFormat.decodeFile(input))));
+        input -> assertTrue(records.containsAll(LegacyJournal.decodeFile(input))));
   }
 
   @Test
-  void aMutatedBlockLogYieldsOnlyWrittenBlocks(@TempDir Path directory) throws IOException {
-    List<SignedBlock> blocks = values.nextList(3, 3, values::nextSignedBlock);
-    try (BlockLog log = new BlockLog(directory)) {
-      log.append(blocks);
-    }
-    byte[] content = Files.readAllBytes(MoreFiles.listFiles(directory).getFirst());
+  void aMutatedBlockLogYieldsOnlyWrittenBlocks() throws IOException {
+    byte[] content = LegacyLogTest.readFixture(LogType.BLOCKS).files().firstEntry().getValue();
+    List<ByteBuffer> blocks = decodeSegment(content);
+    assertFalse(blocks.isEmpty());
     Fuzzer.fuzzBinary(
         content,
         random,
         5_000,
-        input ->
-            assertTrue(
-                blocks.containsAll(
-                    assertDoesNotThrow(() -> BlockLog.decodeSegment(ByteBuffer.wrap(input))))));
+        input -> assertTrue(blocks.containsAll(assertDoesNotThrow(() -> decodeSegment(input)))));
+  }
+
+  private static List<ByteBuffer> decodeSegment(byte[] content) {
+    return LegacyBlockLog.decodeSegment(content).stream().map(ByteBuffer::wrap).toList();
   }
 }

@@ -31,9 +31,9 @@ class FileSigningJournalTest {
   private static final List<JournalRecord> LAST = List.of(createVote(3), createVote(4));
   private static final byte[] SYNCED_BYTES =
       Bytes.concat(
-          JournalFormat.encodeFile(SYNCED.subList(0, 2)),
-          JournalFormat.encodeLine(SYNCED.subList(2, 3)));
-  private static final byte[] LAST_BYTES = JournalFormat.encodeLine(LAST);
+          LegacyJournalWriter.encodeFile(SYNCED.subList(0, 2)),
+          LegacyJournalWriter.encodeLine(SYNCED.subList(2, 3)));
+  private static final byte[] LAST_BYTES = LegacyJournalWriter.encodeLine(LAST);
 
   static JournalRecord createVote(long view) {
     return new JournalRecord.SignedVote(
@@ -64,7 +64,7 @@ class FileSigningJournalTest {
         journal.append(records);
         expected.addAll(records);
       }
-      assertEquals(expected, JournalFormat.decodeFile(Files.readAllBytes(file)));
+      assertEquals(expected, load(Files.copy(file, directory.resolve("copy"))));
       journal.replace(SYNCED);
       journal.append(LAST);
     }
@@ -72,13 +72,13 @@ class FileSigningJournalTest {
   }
 
   @Test
-  void repairsTailCutAtEveryOffsetAlsoAfterInterruptedRepair(@TempDir Path directory)
+  void repairsLegacyTailCutAtEveryOffsetAlsoAfterInterruptedRepair(@TempDir Path directory)
       throws IOException {
     Path file = directory.resolve("journal");
-    byte[] repaired = JournalFormat.encodeFile(SYNCED);
+    byte[] repaired = LegacyJournalWriter.encodeFile(SYNCED);
     for (int length = 0; length < LAST_BYTES.length; length++) {
       byte[] cut = Bytes.concat(SYNCED_BYTES, Arrays.copyOf(LAST_BYTES, length));
-      assertEquals(SYNCED, JournalFormat.decodeFile(Arrays.copyOf(cut, 4_096)));
+      assertEquals(SYNCED, LegacyJournal.decodeFile(Arrays.copyOf(cut, 4_096)));
       Files.write(file, cut);
       // A kill during an earlier repair leaves the journal as it was, and a partial temporary file.
       Files.write(directory.resolve("journal.tmp"), Arrays.copyOf(repaired, length));
@@ -86,14 +86,12 @@ class FileSigningJournalTest {
         assertEquals(SYNCED, journal.load());
         journal.append(List.of(createVote(9)));
       }
-      assertEquals(
-          concat(SYNCED, List.of(createVote(9))),
-          JournalFormat.decodeFile(Files.readAllBytes(file)));
+      assertEquals(concat(SYNCED, List.of(createVote(9))), load(file));
     }
   }
 
   @Property(tries = 2_000, seed = "1")
-  void anySubsetOfLostSectorsIsTornTail(@ForAll long seed) {
+  void anySubsetOfLostLegacySectorsIsTornTail(@ForAll long seed) {
     Random random = new Random(seed);
     byte[] torn = LAST_BYTES.clone();
     int sectorSize = 1 + random.nextInt(64);
@@ -104,41 +102,35 @@ class FileSigningJournalTest {
     }
     assertEquals(
         Arrays.equals(torn, LAST_BYTES) ? concat(SYNCED, LAST) : SYNCED,
-        JournalFormat.decodeFile(Bytes.concat(SYNCED_BYTES, torn, new byte[random.nextInt(100)])));
+        LegacyJournal.decodeFile(Bytes.concat(SYNCED_BYTES, torn, new byte[random.nextInt(100)])));
   }
 
-  /** Zeroes the sectors that an append changes, as a disk without atomic sector writes can. */
   @Test
-  void aTornSectorDropsNoSyncedRecord(@TempDir Path directory) throws IOException {
-    int sectorBytes = 512;
+  void damageThatParityCannotRepairLoadsAsCorrupt(@TempDir Path directory) throws IOException {
     Path file = directory.resolve("journal");
-    List<JournalRecord> earlier = concat(SYNCED, Collections.nCopies(10, createVote(2)));
-    byte[] synced;
     try (FileSigningJournal journal = new FileSigningJournal(file)) {
       journal.replace(SYNCED);
-      journal.append(earlier.subList(SYNCED.size(), earlier.size()));
-      synced = Files.readAllBytes(file);
+      journal.append(LAST);
       journal.append(LAST);
     }
-    assertEquals(earlier, JournalFormat.decodeFile(synced));
-    byte[] torn = Files.readAllBytes(file);
-    for (int start = 0; start + sectorBytes <= synced.length; start += sectorBytes) {
-      if (!Arrays.equals(synced, start, start + sectorBytes, torn, start, start + sectorBytes)) {
-        Arrays.fill(torn, start, start + sectorBytes, (byte) 0);
-      }
+    byte[] content = Files.readAllBytes(file);
+    // The replacement, its empty append, and the first append have two pages each.
+    for (int offset = 0; offset < 6 * PageReader.PAGE_BYTES; offset += 2 * PageReader.PAGE_BYTES) {
+      byte[] damaged = content.clone();
+      Arrays.fill(damaged, offset, offset + 2 * PageReader.PAGE_BYTES, (byte) 0);
+      assertEquals(List.of(), load(Files.write(file, damaged)));
     }
-    assertEquals(concat(earlier, LAST), load(Files.write(file, torn)));
   }
 
   @Test
-  void everyBitFlipInSyncedBytesIsCorruption() {
+  void everyBitFlipInSyncedLegacyBytesIsCorruption() {
     byte[] written = Bytes.concat(SYNCED_BYTES, LAST_BYTES);
     for (int paddingLength : new int[] {0, 100}) {
       for (int bitIndex = 0; bitIndex < written.length * 8; bitIndex++) {
         byte[] flipped = Arrays.copyOf(written, written.length + paddingLength);
         flipped[bitIndex / 8] ^= (byte) (1 << (bitIndex % 8));
         assertThrows(
-            DecodingException.class, () -> JournalFormat.decodeFile(flipped), "bit " + bitIndex);
+            DecodingException.class, () -> LegacyJournal.decodeFile(flipped), "bit " + bitIndex);
       }
     }
   }

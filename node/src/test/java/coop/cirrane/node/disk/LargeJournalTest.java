@@ -46,8 +46,7 @@ public final class LargeJournalTest {
   }
 
   @Test
-  void knownIssueTheLargestJournalOfTwoEpochsExceedsTheDefaultHeap(@TempDir Path directory)
-      throws Exception {
+  void theLargestJournalOfTwoEpochsFitsTheDefaultHeap(@TempDir Path directory) throws Exception {
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -60,8 +59,6 @@ public final class LargeJournalTest {
             .redirectErrorStream(true)
             .start();
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-    assertEquals(1, process.waitFor(), output);
-    assertTrue(
-        output.contains("OutOfMemoryError") && output.contains("FileSigningJournal"), output);
+    assertEquals(0, process.waitFor(), output);
   }
 }

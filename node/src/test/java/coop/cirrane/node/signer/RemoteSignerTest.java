@@ -191,13 +191,10 @@ class RemoteSignerTest {
   @Test
   void refusesASignerThatReturnsWithAnOlderJournal() throws IOException {
     byte[] olderJournal = Files.readAllBytes(fixture.getJournalFile());
-    Path doublewriteFile = Path.of(fixture.getJournalFile() + ".doublewrite");
-    byte[] olderDoublewrite = Files.readAllBytes(doublewriteFile);
     RemoteSigner signer = fixture.connect();
     assertTrue(sign(signer, 1).bls().isPresent());
     server.close();
     Files.write(fixture.getJournalFile(), olderJournal);
-    Files.write(doublewriteFile, olderDoublewrite);
     fixture.startServer();
 
     TestSupport.waitUntil("a probe fails", () -> !fixture.probeFailures.isEmpty());

@@ -53,9 +53,8 @@ class DamageDetectionTest {
     }
   }
 
-  /** Expected failure: the second answer should be 0 too. See journal/restart-forgets-damage.md. */
   @Test
-  void knownIssueARestartForgetsADamagedBlock() throws IOException {
+  void aRestartRemembersADamagedBlockUntilItsRepair() throws IOException {
     HoldingRequest request = new HoldingRequest(sample.getHeight());
     try (LedgerStorage storage = sample.openFilledStorage(data)) {
       storage.sync();
@@ -63,6 +62,14 @@ class DamageDetectionTest {
       assertNull(storage.getStore().getBlocks().readRecord(1));
       assertEquals(
           new HoldingResponse(0), new HistoryServer(storage, false).createResponse(request));
+    }
+    try (LedgerStorage storage = sample.openStorage(data);
+        LedgerStorage peer = sample.openFilledStorage(peerData);
+        StorageMaintenance maintenance =
+            TestRepairs.createMaintenance(storage, sample.scheme(), peer)) {
+      assertEquals(
+          new HoldingResponse(0), new HistoryServer(storage, false).createResponse(request));
+      maintenance.repairReportedBlocks();
     }
     try (LedgerStorage storage = sample.openStorage(data)) {
       assertEquals(

@@ -11,12 +11,14 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.merkle.MerkleHashes;
+import coop.cirrane.core.receipt.VerificationException;
 import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.ledger.table.StateSnapshot;
 import coop.cirrane.node.disk.StorageException;
+import coop.cirrane.node.storage.segment.PageCopyFiles;
 import coop.cirrane.node.storage.segment.SegmentFile;
 import coop.cirrane.node.storage.segment.SegmentLog;
 import java.io.IOException;
@@ -122,6 +124,20 @@ class LedgerRecoveryTest {
         assertArrayEquals(MerkleHashes.EMPTY_ROOT.toBytes(), log.read(nextHeight));
       }
     }
+  }
+
+  @Test
+  void aLostNewestFileIsReportedUntilTheNodeHasItsBlocksAgain() throws IOException {
+    Path segmentDirectory = directory.resolve(LedgerStorage.SEGMENTS_DIRECTORY);
+    sample.openFilledStorage(directory).close();
+    PageCopyFiles.checkSyncedEnd(segmentDirectory);
+    Files.delete(TestFiles.listSegments(directory).getLast());
+    assertThrows(VerificationException.class, () -> PageCopyFiles.checkSyncedEnd(segmentDirectory));
+    LedgerStorage.deleteDirectory(directory.resolve(LedgerStorage.INDEX_DIRECTORY));
+    sample.openStorage(directory).close();
+    assertThrows(VerificationException.class, () -> PageCopyFiles.checkSyncedEnd(segmentDirectory));
+    sample.openFilledStorage(directory).close();
+    PageCopyFiles.checkSyncedEnd(segmentDirectory);
   }
 
   @Test
@@ -339,6 +355,7 @@ class LedgerRecoveryTest {
         for (Path copy : copies) {
           if (Files.mismatch(copy, segmentDirectory.resolve(copy.getFileName())) >= 0) {
             TestFiles.scramblePage(copy, 0);
+            TestFiles.scramblePage(copy, 4_096); // The parity page would repair one.
           }
         }
       }

@@ -212,13 +212,23 @@ public final class RocksDatabase implements AutoCloseable {
     return resource;
   }
 
-  /** A failed read of an open file counts too. A failed open or write leaves the data intact. */
+  /** Returns whether the files are corrupt. A failed read can be transient, and does not count. */
   public static boolean isCorruption(RocksDBException exception) {
     Status status = exception.getStatus();
-    return status != null
-        && (status.getCode() == Status.Code.Corruption
-            || (status.getCode() == Status.Code.IOError
-                && READ_FAILURE.matcher(String.valueOf(status.getState())).lookingAt()));
+    return status != null && status.getCode() == Status.Code.Corruption && !isReadFailure(status);
+  }
+
+  /**
+   * Returns whether a database that can be rebuilt should be: its files are corrupt or fail a read.
+   * A failed open or write leaves the data intact.
+   */
+  public static boolean isDamage(RocksDBException exception) {
+    Status status = exception.getStatus();
+    return isCorruption(exception) || (status != null && isReadFailure(status));
+  }
+
+  private static boolean isReadFailure(Status status) {
+    return READ_FAILURE.matcher(String.valueOf(status.getState())).find();
   }
 
   /** Returns whether the manifest that the file {@code CURRENT} names is missing. */
@@ -329,7 +339,7 @@ public final class RocksDatabase implements AutoCloseable {
       checkState(!isClosed, "the index in %s is closed", directory);
       return operation.run();
     } catch (RocksDBException e) {
-      if (isCorruption(e)) {
+      if (isDamage(e)) {
         onCorruption.accept(e);
       }
       throw new StorageException("cannot use the index in " + directory, e);

@@ -22,6 +22,7 @@ public enum PageCopyFiles {
 
   /** Throws if the newest segment is lost or truncated, which the records alone cannot show. */
   public static void checkSyncedEnd(Path directory) throws IOException {
+    SyncedHeightFile.checkHeight(directory);
     for (String name : TIP.names) {
       LastPage copy = LastPage.readCopy(directory.resolve(name)).orElse(null);
       if (copy != null) {

@@ -21,6 +21,16 @@ public final class SegmentContents implements Closeable {
     hasReadFailure = scan.hasReadFailure();
   }
 
+  /** Like the constructor, but a read error, which can be transient, is not taken for damage. */
+  public static SegmentContents readWholeFile(Path path) throws IOException {
+    SegmentContents contents = new SegmentContents(path, SegmentFile.parseFirstHeight(path));
+    if (contents.hasReadFailure) {
+      contents.close();
+      throw new IOException("cannot read all of " + path + "; check the disk, and try again");
+    }
+    return contents;
+  }
+
   /** Returns whether the file may hold more intact records than could be read. */
   public boolean hasReadFailure() {
     return hasReadFailure;

@@ -2,12 +2,10 @@ package coop.cirrane.node.storage.segment;
 
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.node.disk.Checksums;
+import coop.cirrane.node.disk.PageReader;
 import coop.cirrane.node.disk.ScratchWriter;
-import coop.cirrane.node.disk.UnreadablePages;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  * file    = frame* [footer]
  * footer  = offset:u32* count:u32 magic:u32              written when the file is sealed
  * </pre>
- *
- * <p>It uses {@link RandomAccessFile}, because an interrupt closes a {@link FileChannel}.
  */
 public final class SegmentFile implements Closeable {
   public static final int MAX_RECORD_COUNT = 65_536;
@@ -40,16 +36,12 @@ public final class SegmentFile implements Closeable {
 
   private static final ScratchWriter FRAME_BUFFER = new ScratchWriter();
 
-  private final RandomAccessFile file;
+  private final PageReader file;
   private final long firstHeight;
   private long lastFailedOffset = -1;
 
   public SegmentFile(Path path, long firstHeight) throws IOException {
-    this(new RandomAccessFile(path.toFile(), "r"), firstHeight);
-  }
-
-  SegmentFile(RandomAccessFile file, long firstHeight) {
-    this.file = file;
+    file = new PageReader(path);
     this.firstHeight = firstHeight;
   }
 
@@ -87,8 +79,8 @@ public final class SegmentFile implements Closeable {
   }
 
   /** Returns the record count in the footer, or -1 if the file is not sealed. */
-  int readSealedCount() throws IOException {
-    long length = file.length();
+  public int readSealedCount() throws IOException {
+    long length = file.getLength();
     if (length < 8) {
       return -1;
     }
@@ -107,7 +99,7 @@ public final class SegmentFile implements Closeable {
     int count = readSealedCount();
     long index = height - firstHeight;
     return index < count
-        ? readBytes(file.length() - 8 - 4 * (count - index), 4).getInt()
+        ? readBytes(file.getLength() - 8 - 4 * (count - index), 4).getInt()
         : MISSING_OFFSET;
   }
 
@@ -115,7 +107,7 @@ public final class SegmentFile implements Closeable {
    * Returns the payload at {@code offset}, or null unless an intact frame of the height is there.
    */
   public byte @Nullable [] readPayload(long offset, long height) throws IOException {
-    long availableByteCount = file.length() - offset - FRAME_HEADER_BYTES;
+    long availableByteCount = file.getLength() - offset - FRAME_HEADER_BYTES;
     if (offset < 0 || availableByteCount < 0) {
       return null;
     }
@@ -124,8 +116,7 @@ public final class SegmentFile implements Closeable {
     if (header.getLong(8) != height || length < 0 || length > availableByteCount) {
       return null;
     }
-    byte[] payload = new byte[length];
-    file.readFully(payload);
+    byte[] payload = file.readBytes(offset + FRAME_HEADER_BYTES, length);
     int checksum =
         Checksums.computeCrc32c(header.slice(4, FRAME_HEADER_BYTES - 4), ByteBuffer.wrap(payload));
     return checksum == header.getInt(0) ? payload : null;
@@ -136,7 +127,7 @@ public final class SegmentFile implements Closeable {
     long partOffset = offset + FRAME_HEADER_BYTES + startOffset;
     return offset < 0
         ? null
-        : readBytes(partOffset, Math.clamp(file.length() - partOffset, 0, byteCount)).array();
+        : readBytes(partOffset, Math.clamp(file.getLength() - partOffset, 0, byteCount)).array();
   }
 
   /**
@@ -187,7 +178,7 @@ public final class SegmentFile implements Closeable {
 
   /** Returns the offset of the next intact frame of at least {@code minHeight}, or -1. */
   private long findNextFrame(long fromOffset, long minHeight) throws IOException {
-    long length = file.length();
+    long length = file.getLength();
     for (long start = fromOffset; start < length; start += WINDOW_BYTES) {
       ByteBuffer window =
           readWindow(start, (int) Math.min(length - start, WINDOW_BYTES + FRAME_HEADER_BYTES));
@@ -204,12 +195,11 @@ public final class SegmentFile implements Closeable {
   }
 
   private ByteBuffer readWindow(long offset, int byteCount) {
-    try {
-      return readBytes(offset, byteCount);
-    } catch (IOException _) {
-      lastFailedOffset = Math.max(lastFailedOffset, offset);
-      return ByteBuffer.wrap(UnreadablePages.readRange(file, offset, byteCount));
-    }
+    return ByteBuffer.wrap(
+        file.readRange(
+            offset,
+            byteCount,
+            failedOffset -> lastFailedOffset = Math.max(lastFailedOffset, failedOffset)));
   }
 
   /** Like {@link #readPayload}, but a failed read counts as a damaged frame. */
@@ -227,18 +217,11 @@ public final class SegmentFile implements Closeable {
    * every read succeeded.
    */
   boolean copyTo(Path target) throws IOException {
-    lastFailedOffset = -1;
-    long length = file.length();
-    try (OutputStream output = Files.newOutputStream(target)) {
-      for (long start = 0; start < length; start += WINDOW_BYTES) {
-        output.write(readWindow(start, (int) Math.min(length - start, WINDOW_BYTES)).array());
-      }
-    }
-    return lastFailedOffset < 0;
+    return file.copyTo(target).isEmpty();
   }
 
   public long getLength() throws IOException {
-    return file.length();
+    return file.getLength();
   }
 
   /**
@@ -247,7 +230,7 @@ public final class SegmentFile implements Closeable {
    */
   public boolean hasFooter(long offset, int[] offsets, int count) throws IOException {
     byte[] footer = encodeFooter(offsets, count);
-    return file.length() - offset == footer.length
+    return file.getLength() - offset == footer.length
         && Arrays.equals(readBytes(offset, footer.length).array(), footer);
   }
 
@@ -263,14 +246,11 @@ public final class SegmentFile implements Closeable {
     return header.getLong(8) == height
         && header.getInt(4) > length - offset - FRAME_HEADER_BYTES
         && ((readSealedOffset(height) != offset && findNextFrame(offset, height + 1) < 0)
-            || file.length() > length);
+            || file.getLength() > length);
   }
 
   private ByteBuffer readBytes(long offset, int byteCount) throws IOException {
-    byte[] bytes = new byte[byteCount];
-    file.seek(offset);
-    file.readFully(bytes);
-    return ByteBuffer.wrap(bytes);
+    return ByteBuffer.wrap(file.readBytes(offset, byteCount));
   }
 
   @Override

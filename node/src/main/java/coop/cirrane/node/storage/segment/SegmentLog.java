@@ -219,7 +219,8 @@ public final class SegmentLog implements Closeable {
   }
 
   /** Returns the length up to which a page copy shows a file as synced, by first height. */
-  private NavigableMap<Long, Long> readSyncedLengths(@Nullable PageCopyFiles pageCopyFiles) {
+  private NavigableMap<Long, Long> readSyncedLengths(@Nullable PageCopyFiles pageCopyFiles)
+      throws IOException {
     NavigableMap<Long, Long> lengths = new TreeMap<>();
     for (String name : pageCopyFiles == null ? List.<String>of() : pageCopyFiles.names) {
       LastPage.readCopy(directory.resolve(name))
@@ -305,7 +306,10 @@ public final class SegmentLog implements Closeable {
     }
   }
 
-  /** Repairs the pages that the {@link PageCopyFiles} hold. It must precede {@link #recover}. */
+  /**
+   * Repairs the pages that the {@link PageCopyFiles} hold. It must precede {@link #recover}, which
+   * overwrites them, and therefore throws if a copy is unreadable.
+   */
   public void restoreLastPage() throws IOException {
     for (PageCopyFiles copyFiles : PageCopyFiles.values()) {
       for (String name : copyFiles.names) {

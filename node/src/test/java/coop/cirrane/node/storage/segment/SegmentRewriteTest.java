@@ -63,13 +63,9 @@ class SegmentRewriteTest {
     assertEquals(List.of(), MoreFiles.listFiles(directory));
   }
 
-  /**
-   * Expected failure: the second start should restore the record in both cases. See
-   * journal/unreadable-page-copy.md.
-   */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void knownIssueAStartOverwritesAnUnreadablePageCopy(boolean hasError) throws IOException {
+  void aStartKeepsAnUnreadablePageCopy(boolean hasError) throws IOException {
     try (SegmentLog log = new SegmentLog(directory, 1 << 20)) {
       recoverLog(log).append(1, Digest.ZERO);
       log.sync();
@@ -77,20 +73,19 @@ class SegmentRewriteTest {
     }
     Path copy = directory.resolve(LastPage.FILE_NAME);
     byte[] content = Files.readAllBytes(copy);
-    try (SegmentLog log = new SegmentLog(directory, 1 << 20)) {
-      if (hasError) {
-        Files.delete(copy);
-        Files.createDirectory(copy); // A directory opens, and then fails each read.
+    if (hasError) {
+      Files.delete(copy);
+      Files.createDirectory(copy); // A directory opens, and then fails each read.
+      try (SegmentLog log = new SegmentLog(directory, 1 << 20)) {
+        assertThrows(IOException.class, log::restoreLastPage);
       }
-      log.restoreLastPage();
       Files.delete(copy);
       Files.write(copy, content);
-      var _ = recoverLog(log);
     }
 
     try (SegmentLog log = new SegmentLog(directory, 1 << 20)) {
       log.restoreLastPage();
-      assertEquals(hasError ? 1 : 2, recoverLog(log).getNextHeight());
+      assertEquals(2, recoverLog(log).getNextHeight());
     }
   }
 }

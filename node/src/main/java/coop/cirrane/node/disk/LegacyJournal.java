@@ -1,27 +1,28 @@
 package coop.cirrane.node.disk;
 
-import com.google.common.primitives.Bytes;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.core.codec.ByteReader;
-import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.DecodingException;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 
 /**
- * The bytes of a signing journal: a version line, one line per sync, then zero padding. A line is
- * the lowercase hex of a record list and its CRC-32C.
+ * Reads the signing journal of the releases up to 0.3.0: a version line, one line per sync, then
+ * zero padding. A line is the lowercase hex of a record list and its CRC-32C.
  *
  * <p>Every written byte has at least two bits set, so no bit flip produces a zero, while an
  * interrupted write always leaves a zero or the end of the file in its line. That separates a torn
  * tail from corruption without a second sync. See journal/signing-journal.md.
  */
-final class JournalFormat {
+final class LegacyJournal {
   private static final String VERSION_LINE = "cirrane-journal-2\n";
 
   /** Version 1 has no records for closed batches, and is otherwise equal. */
@@ -29,33 +30,37 @@ final class JournalFormat {
 
   private static final Pattern LOWERCASE_HEX = Pattern.compile("[0-9a-f]*");
 
-  private JournalFormat() {}
+  private LegacyJournal() {}
 
-  static byte[] encodeFile(List<JournalRecord> records) {
-    return Bytes.concat(VERSION_LINE.getBytes(StandardCharsets.US_ASCII), encodeLine(records));
+  static Path getDoublewritePath(Path file) {
+    return file.resolveSibling(file.getFileName() + ".doublewrite");
   }
 
-  static byte[] encodeLine(List<JournalRecord> records) {
-    byte[] payload = new ByteWriter().writeList(records).toBytes();
-    byte[] checked =
-        new ByteWriter()
-            .writeInt(Checksums.computeCrc32c(ByteBuffer.wrap(payload)))
-            .writeFixed(payload)
-            .toBytes();
-    return (HexFormat.of().formatHex(checked) + "\n").getBytes(StandardCharsets.US_ASCII);
+  /**
+   * Completes a torn append from the {@link DoublewriteRecord}. Throws if that is unreadable, since
+   * a journal whose last page is zeroed can look intact.
+   */
+  static List<JournalRecord> readFile(Path file) throws IOException {
+    Path doublewriteFile = getDoublewritePath(file);
+    Optional<DoublewriteRecord> lastAppend =
+        Files.notExists(doublewriteFile)
+            ? Optional.empty()
+            : DoublewriteRecord.decodeRecord(PageReader.readAllBytes(doublewriteFile));
+    List<Long> unreadableOffsets = new ArrayList<>();
+    try (PageReader reader = new PageReader(file)) {
+      byte[] content =
+          reader.readRange(0, Math.toIntExact(reader.getLength()), unreadableOffsets::add);
+      return decodeFile(lastAppend.flatMap(record -> record.redoAppend(content)).orElse(content));
+    } catch (DecodingException e) {
+      if (unreadableOffsets.isEmpty()) {
+        throw e;
+      }
+      throw new IOException(PageReader.formatReadError(file), e);
+    }
   }
 
   static boolean isLineByte(byte value) {
     return value == '\n' || (value >= '0' && value <= '9') || (value >= 'a' && value <= 'f');
-  }
-
-  /** Returns whether {@code content} has anything but zero padding after its last whole line. */
-  static boolean hasTornTail(byte[] content) {
-    int zeroOffset = Bytes.indexOf(content, (byte) 0);
-    int writtenLength = zeroOffset < 0 ? content.length : zeroOffset;
-    return writtenLength == 0
-        || content[writtenLength - 1] != '\n'
-        || IntStream.range(writtenLength, content.length).anyMatch(index -> content[index] != 0);
   }
 
   /** Returns the records before any torn tail, or throws {@link DecodingException} if corrupt. */
@@ -80,9 +85,6 @@ final class JournalFormat {
     int lineEnd = text.indexOf('\n', writtenLength);
     if (lineEnd >= 0 && text.substring(lineEnd + 1).chars().anyMatch(value -> value != 0)) {
       throw new DecodingException("synced lines follow the zero byte at offset " + zeroOffset);
-    }
-    if (records.isEmpty() || !(records.getFirst() instanceof JournalRecord.Floor)) {
-      throw new DecodingException("the first record must be a floor");
     }
     return records;
   }

@@ -1,15 +1,17 @@
 package coop.cirrane.node.disk;
 
+import static coop.cirrane.node.disk.DiskImage.tearWrite;
 import static coop.cirrane.node.disk.FileSigningJournalTest.concat;
 import static coop.cirrane.node.disk.FileSigningJournalTest.createVote;
 import static coop.cirrane.node.disk.FileSigningJournalTest.load;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.signing.JournalRecord;
-import coop.cirrane.node.storage.TestFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -17,16 +19,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Power losses on a disk that can leave a written sector neither old nor new. */
-class JournalPowerLossTest {
+/** Power losses of 0.3.0 on a disk that can leave a written sector neither old nor new. */
+class LegacyJournalPowerLossTest {
   private static final int PAGE_BYTES = 4_096;
   private static final List<JournalRecord> FIRST =
       concat(JournalRecord.NEW_JOURNAL, createVotes(1, 6));
@@ -35,20 +35,15 @@ class JournalPowerLossTest {
   @TempDir private Path directory;
   private Path file;
   private Path copyFile;
-  private FileSigningJournal journal;
+  private LegacyJournalWriter journal;
 
   @BeforeEach
-  void openJournal() {
+  void openJournal() throws IOException {
     file = directory.resolve("journal");
     copyFile = directory.resolve("journal.doublewrite");
-    journal = new FileSigningJournal(file);
+    journal = new LegacyJournalWriter(file);
     journal.replace(FIRST);
     journal.append(SECOND);
-  }
-
-  @AfterEach
-  void closeJournal() throws IOException {
-    journal.close();
   }
 
   private static List<JournalRecord> createVotes(long view, int count) {
@@ -70,27 +65,6 @@ class JournalPowerLossTest {
   private List<JournalRecord> loadImage(byte[] content, byte[] copy) throws IOException {
     Files.write(copyFile, copy);
     return load(Files.write(file, content));
-  }
-
-  /** Leaves each sector of the written pages old, new, zeroed, random or half written. */
-  private static byte[] tearWrite(byte[] before, byte[] after, Random random) {
-    int sectorBytes = random.nextBoolean() ? 512 : PAGE_BYTES;
-    byte[] oldContent = Arrays.copyOf(before, after.length);
-    byte[] noise = new byte[after.length];
-    random.nextBytes(noise);
-    List<byte[]> sources = List.of(oldContent, after, new byte[after.length], noise);
-    byte[] torn = after.clone();
-    for (int start = 0; start < after.length; start += sectorBytes) {
-      int pageStart = start - start % PAGE_BYTES;
-      int pageEnd = Math.min(after.length, pageStart + PAGE_BYTES);
-      if (pageEnd > before.length
-          || !Arrays.equals(oldContent, pageStart, pageEnd, after, pageStart, pageEnd)) {
-        int end = Math.min(after.length, start + sectorBytes);
-        int offset = random.nextInt(4) == 0 ? (start + end) / 2 : start;
-        System.arraycopy(sources.get(random.nextInt(4)), offset, torn, offset, end - offset);
-      }
-    }
-    return Arrays.copyOf(torn, random.nextInt(before.length, after.length + 1));
   }
 
   @ParameterizedTest
@@ -122,24 +96,10 @@ class JournalPowerLossTest {
         "torn copy");
     assertEquals(all, loadImage(tearWrite(oldContent, newContent, random), newCopy), "torn append");
     byte[] repaired = readJournal();
-    assertEquals(all, JournalFormat.decodeFile(repaired), "the journal alone");
+    assertEquals(all, load(file), "the journal alone");
     assertEquals(all, loadImage(repaired, newCopy), "repair before the copy is cleared");
     assertEquals(all, loadImage(oldContent, newCopy), "between the two writes");
     assertEquals(all, loadImage(newContent, newCopy), "complete append");
-  }
-
-  @Test
-  void theCopyIsSyncedBeforeAnAppendAndClearedAfterAReplacement() throws IOException {
-    assertEquals(
-        Stream.of(copyFile, file, file + ".tmp", directory, copyFile)
-            .map(Object::toString)
-            .toList(),
-        TestFiles.recordSyncedPaths(
-            directory.resolve("events.jfr"),
-            () -> {
-              journal.append(SECOND);
-              journal.replace(FIRST);
-            }));
   }
 
   @Test
@@ -164,7 +124,9 @@ class JournalPowerLossTest {
     byte[] content = readJournal();
     assertEquals(concat(concat(FIRST, SECOND), shortest), loadImage(content, staleCopy));
     int lineOffset = Arrays.mismatch(oldContent, content);
-    for (int bitIndex = 0; bitIndex < JournalFormat.encodeLine(shortest).length * 8; bitIndex++) {
+    for (int bitIndex = 0;
+        bitIndex < LegacyJournalWriter.encodeLine(shortest).length * 8;
+        bitIndex++) {
       byte[] flipped = content.clone();
       flipped[lineOffset + bitIndex / 8] ^= (byte) (1 << (bitIndex % 8));
       assertEquals(List.of(), loadImage(flipped, staleCopy), "bit " + bitIndex);
@@ -194,7 +156,6 @@ class JournalPowerLossTest {
       journal.replace(FIRST);
       journal.append(createVotes(4, voteCount));
       byte[] content = readJournal();
-      journal.close();
       assertEquals(concat(FIRST, createVotes(4, voteCount)), loadImage(content, foreignCopy));
       Arrays.fill(content, 512, 1_024, (byte) 0xff);
       assertEquals(List.of(), loadImage(content, foreignCopy));
@@ -234,9 +195,21 @@ class JournalPowerLossTest {
       assertEquals(concat(FIRST, SECOND), loadImage(content, Arrays.copyOf(copy, offset)));
     }
     Files.deleteIfExists(copyFile);
-    assertEquals(concat(FIRST, SECOND), load(file));
-    Files.deleteIfExists(copyFile);
-    Files.createSymbolicLink(copyFile, copyFile); // A read fails with ELOOP.
+    assertEquals(concat(FIRST, SECOND), load(Files.write(file, content)));
+  }
+
+  /** Only the copy can show that the last line is missing. */
+  @Test
+  void anUnreadableCopyStopsTheStart() throws IOException {
+    byte[] copy = readCopy();
+    byte[] content = readJournal();
+    Arrays.fill(content, LegacyJournalWriter.encodeFile(FIRST).length, PAGE_BYTES, (byte) 0);
+    Files.write(file, content);
+    Files.delete(copyFile);
+    Files.createDirectory(copyFile); // No read of it succeeds.
+    assertThrows(UncheckedIOException.class, () -> load(file));
+    Files.delete(copyFile);
+    Files.write(copyFile, copy);
     assertEquals(concat(FIRST, SECOND), load(file));
   }
 }
