@@ -7,7 +7,7 @@ import coop.cirrane.core.entry.Entry;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
-import java.util.function.Predicate;
+import java.util.function.LongPredicate;
 
 /**
  * Looks up the final blocks of a {@link LedgerStore} for one task of one thread. A method returns
@@ -28,8 +28,8 @@ public interface ChainHistory {
 
   Optional<Opening> findOpening(Digest openingHash);
 
-  /** See {@link LedgerStore#scanBallotBlocks}. */
-  void scanBallotBlocks(AddedBallots filter, long fromHeight, Predicate<Block> visitor);
+  /** Like {@link LedgerStore#scanBallotBlocks}, but it reads no block. */
+  void scanBallotHeights(AddedBallots filter, long fromHeight, LongPredicate visitor);
 
   Optional<Entry> findDecision(Digest proposalId);
 

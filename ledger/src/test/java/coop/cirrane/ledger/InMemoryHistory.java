@@ -16,7 +16,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.function.LongPredicate;
 
 /** The indexes of an {@link InMemoryLedgerStore}, which it builds on demand. Not thread-safe. */
 final class InMemoryHistory implements ChainHistory {
@@ -66,6 +66,7 @@ final class InMemoryHistory implements ChainHistory {
 
   @Override
   public Optional<FinalBlock> findBlock(long height) {
+    store.historyBlockReadCount++;
     return Optional.ofNullable(blocksByHeight.get(height));
   }
 
@@ -79,8 +80,8 @@ final class InMemoryHistory implements ChainHistory {
   }
 
   @Override
-  public void scanBallotBlocks(AddedBallots filter, long fromHeight, Predicate<Block> visitor) {
-    store.scanBallotBlocks(filter, fromHeight, visitor);
+  public void scanBallotHeights(AddedBallots filter, long fromHeight, LongPredicate visitor) {
+    store.scanBallotBlocks(filter, fromHeight, block -> visitor.test(block.header().height()));
   }
 
   @Override

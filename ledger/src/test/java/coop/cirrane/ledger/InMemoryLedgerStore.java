@@ -23,6 +23,9 @@ import org.pcollections.TreePMap;
 
 /** A store whose writes are durable only after {@link #sync}. */
 public final class InMemoryLedgerStore implements LedgerStore {
+  /** The calls of {@link ChainHistory#findBlock}, each of which decodes a block on a real disk. */
+  int historyBlockReadCount;
+
   /** Small, so that tests reach the index rows, and hundreds of simulated nodes fit one heap. */
   public static final MemoryLimits DEFAULT_LIMITS =
       new MemoryLimits(1 << 17, 256 << 10, 60 << 10, 8 << 20, 16 << 20, 64, 1 << 18);

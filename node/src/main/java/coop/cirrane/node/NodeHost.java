@@ -61,9 +61,15 @@ public final class NodeHost implements Host, AutoCloseable {
   private final long startTimeNs = System.nanoTime();
   private final StallMeter stallMeter = new StallMeter();
 
+  /** One search can take seconds, so it gets only idle time (journal/history-search-cost.md). */
+  @SuppressWarnings("ThreadPriorityCheck") // Affects latency only.
   private final ExecutorService searchThread =
       Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().name("history-search").daemon().factory());
+          Thread.ofPlatform()
+              .name("history-search")
+              .daemon()
+              .priority(Thread.MIN_PRIORITY)
+              .factory());
 
   @SuppressWarnings("ThreadPriorityCheck") // Affects latency only.
   private final ExecutorService workers =

@@ -1,11 +1,6 @@
 package coop.cirrane.ledger.offense;
 
-import coop.cirrane.core.ballot.BallotRecord;
-import coop.cirrane.core.ballot.BallotSet;
-import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.ballot.ChoiceVector;
-import coop.cirrane.core.ballot.SparseChoices;
-import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
@@ -14,7 +9,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.ObjIntConsumer;
 
 /** The choices that the sheets and leaves of final blocks hold for one batch, by node and epoch. */
 final class BatchChoices {
@@ -40,34 +34,11 @@ final class BatchChoices {
   }
 
   /** Adding a block again changes nothing. */
-  void addBlock(Block block, Epoch epoch, ConflictListener listener) {
-    visitBallots(
-        block,
+  void addBlock(BlockBallots block, Epoch epoch, ConflictListener listener) {
+    block.visitBallots(
         openingHash,
         opening.batchSize(),
         (choices, signerIndex) -> addChoices(epoch, signerIndex, choices, listener));
-  }
-
-  /** Passes on each sheet and leaf of {@code block} on the batch, with each of its signers. */
-  static void visitBallots(
-      Block block, Digest openingHash, int batchSize, ObjIntConsumer<ChoiceVector> visitor) {
-    for (BatchBallots batch : block.getBody().ballots()) {
-      if (batch.openingHash().equals(openingHash)) {
-        for (BallotRecord record : batch.records()) {
-          record
-              .attestation()
-              .streamSigners()
-              .forEach(index -> visitor.accept(record.choices(), index));
-        }
-      }
-    }
-    for (BallotSet set : block.getBody().ballotSets()) {
-      int leafIndex = set.findLeafIndex(openingHash);
-      SparseChoices choices = leafIndex < 0 ? null : set.getChoices(leafIndex);
-      if (choices != null && choices.getEndPosition() <= batchSize) {
-        visitor.accept(choices.toVector(batchSize), set.signerIndex());
-      }
-    }
   }
 
   private void addChoices(

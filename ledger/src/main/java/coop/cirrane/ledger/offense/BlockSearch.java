@@ -5,7 +5,6 @@ import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.block.Block;
-import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
@@ -65,7 +64,8 @@ final class BlockSearch {
 
   private void checkBlock(ChainHistory.FinalBlock stored) {
     Block block = stored.block();
-    listVotedBatches(block.getBody()).forEach(openingHash -> checkBallots(block, openingHash));
+    BlockBallots ballots = BlockBallots.create(block);
+    listVotedBatches(ballots).forEach(openingHash -> checkBallots(ballots, openingHash));
     for (Entry entry : stored.entries()) {
       if (entry.content() instanceof Entry.Decision) {
         checkEarlierRecords(block, entry);
@@ -86,10 +86,10 @@ final class BlockSearch {
     }
   }
 
-  private static Set<Digest> listVotedBatches(BlockBody body) {
+  private static Set<Digest> listVotedBatches(BlockBallots block) {
     Set<Digest> openingHashes = new TreeSet<>();
-    body.ballots().forEach(batch -> openingHashes.add(batch.openingHash()));
-    for (BallotSet set : body.ballotSets()) {
+    block.sheets().forEach(batch -> openingHashes.add(batch.openingHash()));
+    for (BallotSet set : block.sets()) {
       for (int index = 0; index < set.getLeafCount(); index++) {
         openingHashes.add(set.getOpeningHash(index));
       }
@@ -97,12 +97,12 @@ final class BlockSearch {
     return openingHashes;
   }
 
-  private void checkBallots(Block block, Digest openingHash) {
+  private void checkBallots(BlockBallots block, Digest openingHash) {
     BlockHeader header = findOpeningHeader(openingHash).orElse(null);
     if (header == null) {
       return;
     }
-    if (header.epoch() < block.header().epoch()) {
+    if (header.epoch() < block.epoch()) {
       // The index omits a block whose ballots on the batch count for nothing.
       findBatch(openingHash).ifPresent(batch -> addBlock(batch, block));
     }
@@ -112,12 +112,11 @@ final class BlockSearch {
     if (recorded.isEmpty()) {
       return;
     }
-    BatchChoices.visitBallots(
-        block,
+    block.visitBallots(
         openingHash,
         header.batchSize(),
         (choices, signerIndex) -> {
-          String nodeId = getNodeId(block.header().epoch(), signerIndex);
+          String nodeId = getNodeId(block.epoch(), signerIndex);
           recorded.getOrDefault(nodeId, new BitSet()).stream()
               .filter(position -> choices.get(position) != Choice.BLANK)
               .forEach(position -> checkFirstRecords(openingHash, position, nodeId));
@@ -180,22 +179,39 @@ final class BlockSearch {
   private BatchChoices addIndexedBlocks(BatchChoices batch) {
     BitSet positions = new BitSet();
     positions.set(0, batch.opening.batchSize());
-    history.scanBallotBlocks(
+    history.scanBallotHeights(
         AddedBallots.forPositions(batch.openingHash, positions),
         batch.scannedHeight + 1,
-        block -> {
-          addBlock(batch, block);
-          batch.scannedHeight = block.header().height();
+        height -> {
+          findBallots(height)
+              .ifPresent(
+                  block -> {
+                    addBlock(batch, block);
+                    batch.scannedHeight = height;
+                  });
           return true;
         });
     finder.batches.put(batch.openingHash, batch);
     return batch;
   }
 
-  private void addBlock(BatchChoices batch, Block block) {
+  private Optional<BlockBallots> findBallots(long height) {
+    return Optional.ofNullable(
+        finder
+            .blockBallots
+            .asMap()
+            .computeIfAbsent(
+                height, _ -> findBlock(height).map(BlockBallots::create).orElse(null)));
+  }
+
+  private Optional<Block> findBlock(long height) {
+    return history.findBlock(height).map(ChainHistory.FinalBlock::block);
+  }
+
+  private void addBlock(BatchChoices batch, BlockBallots block) {
     batch.addBlock(
         block,
-        getEpoch(block.header().epoch()),
+        getEpoch(block.epoch()),
         (nodeId, firstEpoch, secondEpoch, position) ->
             reportConflict(
                 batch.opening,
@@ -208,7 +224,7 @@ final class BlockSearch {
 
   /** Prefers the node's ballots in {@code block}, which the index can omit. */
   Candidate createCandidate(
-      BatchChoices batch, int position, String nodeId, long epoch, @Nullable Block block) {
+      BatchChoices batch, int position, String nodeId, long epoch, @Nullable BlockBallots block) {
     return new Candidate(
         epoch,
         () -> {
@@ -228,11 +244,14 @@ final class BlockSearch {
                 }
                 return proofs.isEmpty();
               };
-          if (block == null || searchBlock.test(block)) {
-            history.scanBallotBlocks(
+          if (block == null || findBlock(block.height()).map(searchBlock::test).orElse(true)) {
+            history.scanBallotHeights(
                 AddedBallots.forPositions(batch.openingHash, positions),
                 context.store.getFirstHeight(epoch),
-                next -> next.header().epoch() <= epoch && searchBlock.test(next));
+                height ->
+                    findBlock(height)
+                        .map(next -> next.header().epoch() <= epoch && searchBlock.test(next))
+                        .orElse(true));
           }
           return proofs.stream().findFirst().map(proof -> new LateBallot(epoch, proof, null));
         });

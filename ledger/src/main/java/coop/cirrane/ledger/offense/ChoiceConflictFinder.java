@@ -32,6 +32,14 @@ public final class ChoiceConflictFinder {
           .<Digest, BatchChoices>weigher((_, batch) -> batch.getByteCount())
           .build();
 
+  /** By height. Delayed votes spread a batch over many blocks, each of which has many batches. */
+  final Cache<Long, BlockBallots> blockBallots =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(MAX_CACHED_BYTES)
+          .<Long, BlockBallots>weigher((_, ballots) -> ballots.getByteCount())
+          .build();
+
   final Cache<Digest, BlockHeader> openingHeaders =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_CACHED_HEADER_COUNT).build();
 

@@ -1,6 +1,5 @@
 package coop.cirrane.node.storage;
 
-import coop.cirrane.core.block.Block;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.ledger.AddedBallots;
@@ -12,7 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -39,8 +38,9 @@ final class DiskChainHistory implements ChainHistory {
   }
 
   @Override
-  public void scanBallotBlocks(AddedBallots filter, long fromHeight, Predicate<Block> visitor) {
-    store.scanBallotBlocks(filter, fromHeight, visitor);
+  public void scanBallotHeights(AddedBallots filter, long fromHeight, LongPredicate visitor) {
+    BallotIndex.scanHeights(
+        store.getIndex(), filter, fromHeight, store.getManifest().tip().height() + 1, visitor);
   }
 
   @Override
