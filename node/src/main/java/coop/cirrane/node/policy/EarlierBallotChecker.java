@@ -50,6 +50,7 @@ final class EarlierBallotChecker {
 
   /** Checks one position per task, because each check reads the ballots of the batch. */
   private void checkNextPosition() {
+    long startMs = thread.getElapsedMs();
     AwaitingBatch batch = batches.element();
     int position = batch.isRemoved ? -1 : batch.uncheckedPositions.nextSetBit(0);
     if (position < 0) {
@@ -61,7 +62,7 @@ final class EarlierBallotChecker {
       thread.schedule(() -> addBatch(batch), DeferredBallots.UNREADABLE_RETRY_MS);
     }
     if (!batches.isEmpty()) {
-      thread.execute(this::checkNextPosition);
+      thread.scheduleNextStep(this::checkNextPosition, startMs);
     }
   }
 

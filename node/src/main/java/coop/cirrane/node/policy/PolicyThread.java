@@ -14,10 +14,26 @@ import java.util.function.Consumer;
 
 /** The thread that owns the deferred ballots, with its clock. Tests replace both. */
 interface PolicyThread extends Executor {
+  /** Limits a background job to a quarter of the thread's time. */
+  int BACKGROUND_PAUSE_FACTOR = 3;
+
+  /** A longer step has included a pause of the process. */
+  long MAX_BACKGROUND_PAUSE_MS = 3_000;
+
   /**
    * Runs {@code task} on this thread after {@code delayMs}. Thread-safe, as is {@link #execute}.
    */
   void schedule(Runnable task, long delayMs);
+
+  /** Runs the next step of a background job, whose current step began at {@code startMs}. */
+  default void scheduleNextStep(Runnable step, long startMs) {
+    long durationMs = getElapsedMs() - startMs;
+    if (durationMs == 0) {
+      execute(step);
+    } else {
+      schedule(step, Math.min(MAX_BACKGROUND_PAUSE_MS, BACKGROUND_PAUSE_FACTOR * durationMs));
+    }
+  }
 
   /** Returns monotonic milliseconds. */
   long getElapsedMs();

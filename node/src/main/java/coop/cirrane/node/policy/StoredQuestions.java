@@ -199,6 +199,7 @@ final class StoredQuestions {
   }
 
   private void restoreNextRow() {
+    long startMs = thread.getElapsedMs();
     long blockTimeMs = replica.finalizedState().get().timestampMs();
     while (!roundRows.isEmpty()) {
       Row row = roundRows.remove();
@@ -212,7 +213,9 @@ final class StoredQuestions {
                 row.height(),
                 row.openedMs(),
                 row.openingEpoch());
-        restorePositions(row, batch, findUnrecordedPositions(row), new BitSet());
+        BitSet positions = findUnrecordedPositions(row);
+        thread.scheduleNextStep(
+            () -> restorePositions(row, batch, positions, new BitSet()), startMs);
         return;
       }
     }
@@ -249,15 +252,17 @@ final class StoredQuestions {
       return;
     }
     remainingPositions.clear(position);
+    long startMs = thread.getElapsedMs();
     try {
       // A row of the block log can name a block that never became final.
       if (readProposals(row.height()).size() == row.batchSize()) {
         blankPositions.set(position, restoreChoice(batch, position));
       }
-      thread.execute(() -> restorePositions(row, batch, remainingPositions, blankPositions));
+      thread.scheduleNextStep(
+          () -> restorePositions(row, batch, remainingPositions, blankPositions), startMs);
     } catch (HistoryUnavailableException | CompletionException e) {
       LOG.debug("Cannot check the ballots on block {} yet: {}", row.height(), e.getMessage());
-      thread.execute(this::restoreNextRow);
+      thread.scheduleNextStep(this::restoreNextRow, startMs);
     }
   }
 

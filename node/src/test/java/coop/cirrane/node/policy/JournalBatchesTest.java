@@ -109,6 +109,20 @@ class JournalBatchesTest {
     assertEquals(List.of(Choice.YES, Choice.ABSTAIN, Choice.BLANK), listBallots());
   }
 
+  @Test
+  void restoringPositionsTakesAQuarterOfTheTime() throws IOException {
+    proposals = fixture.createProposals(100);
+    var _ = passBatch(TestNetwork.parseChoices("y".repeat(100)));
+    closeBatches();
+    fixture.decisionReadDurationMs = 10;
+    fixture.restart();
+
+    fixture.advanceTime(2_000);
+    assertEquals(50, fixture.decisionReadCount, 1);
+    fixture.advanceTime(2_000);
+    assertEquals(Choice.YES, fixture.getBallot(proposals.getLast()));
+  }
+
   /** The archive ends at the latest head, which a replayed state can be ahead of. */
   @Test
   void aClosedBatchWaitsUntilTheArchiveShowsItsOutcomes() throws IOException {

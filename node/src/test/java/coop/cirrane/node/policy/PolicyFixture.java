@@ -78,6 +78,7 @@ final class PolicyFixture implements AutoCloseable {
   int blockReadCount;
   int proposalReadCount;
   int decisionReadCount;
+  long decisionReadDurationMs;
   boolean isHistoryMissing;
   boolean areDecisionsUnavailable;
   boolean hasCurrentKeys = true;
@@ -175,6 +176,7 @@ final class PolicyFixture implements AutoCloseable {
                 real.onFailure()),
             id -> {
               decisionReadCount++;
+              elapsedMs += decisionReadDurationMs;
               if (areDecisionsUnavailable) {
                 throw new HistoryUnavailableException("no outcome of proposal " + id);
               }
@@ -325,13 +327,18 @@ final class PolicyFixture implements AutoCloseable {
     runTasks();
     while (!timers.isEmpty() && timers.element().dueMs() <= endMs) {
       Timer timer = timers.remove();
-      chain.advanceTime(timer.dueMs() - elapsedMs);
-      elapsedMs = timer.dueMs();
+      advanceClocks(timer.dueMs());
       timer.task().run();
       runTasks();
     }
-    chain.advanceTime(endMs - elapsedMs);
-    elapsedMs = endMs;
+    advanceClocks(endMs);
+  }
+
+  private void advanceClocks(long timeMs) {
+    if (timeMs > elapsedMs) {
+      chain.advanceTime(timeMs - elapsedMs);
+      elapsedMs = timeMs;
+    }
   }
 
   void runTasks() {
