@@ -1,13 +1,14 @@
 package coop.cirrane.testbed.bench;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import coop.cirrane.core.api.NodeDiagnostics;
+import coop.cirrane.core.json.Json;
 import coop.cirrane.testbed.devnet.DevnetNode;
 import coop.cirrane.testbed.devnet.NodeProber;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class NodeMonitor implements AutoCloseable {
   /** A second, less the jitter of two probes. */
   private static final long MIN_RATE_INTERVAL_MS = 900;
+
+  /** Twice the timeout of the node's read barrier. */
+  private static final Duration QUORUM_CHECK_TIMEOUT = Duration.ofSeconds(6);
 
   private static final long FIRST_SCRAPE_LEAD_US = 250_000;
 
@@ -74,6 +78,24 @@ final class NodeMonitor implements AutoCloseable {
         TimeUnit.MICROSECONDS);
   }
 
+  private boolean isLoadOffered(long timeUs) {
+    return timeUs < settings.warmupMs() * 1000 || settings.isMeasured(timeUs);
+  }
+
+  /** Completes with true if the node reports that less than a commit quorum has answered it. */
+  private CompletableFuture<Boolean> checkIsCutOff(DevnetNode node) {
+    HttpRequest request = HttpRequest.newBuilder(node.apiUrl().resolve("/v1/ready")).build();
+    return httpClient
+        .sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
+        .orTimeout(QUORUM_CHECK_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .thenApply(response -> Json.parse(response.body(), JsonNode.class))
+        .thenApply(
+            body ->
+                body.findPath("reachable_weight").asLong()
+                    < body.findPath("required_weight").asLong())
+        .exceptionally(_ -> false);
+  }
+
   /** Waits for the scrapes after the end of the measured period. */
   List<NodeTrace> getTraces() {
     tracers.forEach(tracer -> tracer.firstScrape.runAfterBoth(tracer.lastScrape, () -> {}).join());
@@ -88,7 +110,7 @@ final class NodeMonitor implements AutoCloseable {
 
   private final class Tracer {
     private final DevnetNode node;
-    private final List<NodeTrace.Probe> probes = new ArrayList<>();
+    private final ProbeLog probes = new ProbeLog();
     private final CompletableFuture<Optional<MetricSamples>> firstScrape =
         new CompletableFuture<>();
     private final CompletableFuture<Optional<MetricSamples>> lastScrape = new CompletableFuture<>();
@@ -114,17 +136,16 @@ final class NodeMonitor implements AutoCloseable {
     }
 
     private synchronized void recordProbe(@Nullable NodeDiagnostics answer) {
-      isProbePending = false;
       long timeMs = clock.getTimeUs() / 1000;
       if (answer == null) {
-        probes.add(new NodeTrace.Probe(timeMs, NodeTrace.Probe.NOT_RUNNING, 0));
+        probes.addProbe(new NodeTrace.Probe(timeMs, NodeTrace.Probe.NOT_RUNNING, 0));
       } else {
         // A node that has committed nothing since its start reports no commit time.
         long commitTimeMs =
             answer.lastCommitTimeMs() == 0
                 ? timeMs
                 : answer.lastCommitTimeMs() - settings.startTimeMs();
-        probes.add(new NodeTrace.Probe(timeMs, answer.finalizedHeight(), commitTimeMs));
+        probes.addProbe(new NodeTrace.Probe(timeMs, answer.finalizedHeight(), commitTimeMs));
         // A restart resets the counters.
         if (previousAnswer != null
             && answer.cpuTimeMs() >= previousAnswer.cpuTimeMs()
@@ -140,6 +161,15 @@ final class NodeMonitor implements AutoCloseable {
       }
       previousAnswer = answer;
       previousTimeMs = timeMs;
+      isProbePending = isLoadOffered(timeMs * 1000) && probes.isQuorumCheckDue();
+      if (isProbePending) {
+        checkIsCutOff(node).thenAccept(this::recordQuorumCheck);
+      }
+    }
+
+    private synchronized void recordQuorumCheck(boolean isCutOff) {
+      probes.applyQuorumCheck(isCutOff);
+      isProbePending = false;
     }
 
     /** Returns the bytes per second since the newest probe that is about a second old, or 0. */
@@ -157,7 +187,7 @@ final class NodeMonitor implements AutoCloseable {
     synchronized NodeTrace getTrace() {
       return new NodeTrace(
           node.nodeId(),
-          List.copyOf(probes),
+          probes.getProbes(),
           usage,
           firstScrape
               .join()

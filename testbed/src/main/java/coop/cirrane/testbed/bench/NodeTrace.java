@@ -24,8 +24,8 @@ record NodeTrace(String nodeId, List<Probe> probes, Usage usage, Map<String, Dou
   /**
    * One diagnostics request.
    *
-   * @param height the finalized height, or {@link #NOT_RUNNING} if the node did not answer in time
-   *     or was not ready
+   * @param height the finalized height, or {@link #NOT_RUNNING} if the node did not answer in time,
+   *     was not ready or was cut off
    * @param commitTimeMs when the node committed that height, relative to the run's start
    */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)

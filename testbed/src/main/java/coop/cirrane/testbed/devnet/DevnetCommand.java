@@ -181,7 +181,10 @@ final class DevnetCommand {
               description =
                   "Create the signing journals of a layout's nodes. Safe only if their keys have never signed.")
           boolean isFirstStart,
-      @Option(names = "--pin-cores", description = "Confine the host's n-th node to its n-th core.")
+      @Option(
+              names = "--pin-cores",
+              description =
+                  "Confine the host's n-th node to the n-th core of this command's affinity.")
           boolean isPinned,
       @Option(names = "--no-wait", description = "Return when the processes exist.")
           boolean isWaitSkipped)
@@ -193,7 +196,7 @@ final class DevnetCommand {
     checkArgument(
         !isFirstStart || !network.openDevnet().readManifest().isLoopback(),
         "--initialize applies only to a network from devnet layout");
-    int coreCount = Runtime.getRuntime().availableProcessors();
+    List<Integer> cores = CpuAffinity.readCores(ProcessHandle.current().pid());
     for (DevnetNode node : nodes) {
       if (isFirstStart) {
         NodeInitializer.createJournal(
@@ -202,7 +205,9 @@ final class DevnetCommand {
       supervisor.startNode(
           node,
           overrides,
-          isPinned ? OptionalInt.of(hostNodes.indexOf(node) % coreCount) : OptionalInt.empty());
+          isPinned
+              ? OptionalInt.of(cores.get(hostNodes.indexOf(node) % cores.size()))
+              : OptionalInt.empty());
     }
     if (!isWaitSkipped) {
       try (NodeProber prober = new NodeProber(network.openDevnet().readGenesis())) {

@@ -6,15 +6,18 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.ClientContext;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.VerifiedReceipt;
 import coop.cirrane.node.config.MemberKey;
+import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,6 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
 class DevnetProcessTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final int CONCURRENT_PROPOSAL_COUNT = 16;
   private static final int RECEIPTS_PER_PHASE = 100;
 
@@ -100,6 +104,61 @@ class DevnetProcessTest {
     }
     assertBenchVerifiesEveryOutcome();
     assertEquals(Collections.nCopies(4, "stopped"), runDevnet("down").findValuesAsText("state"));
+  }
+
+  @Test
+  void pinnedNodesStayWithinTheInheritedAffinity() throws IOException {
+    runDevnet("up", "--nodes", 4, "--java-option=-XX:TieredStopAtLevel=1");
+    runDevnet("down");
+    runDevnet("start", "--pin-cores", "--no-wait", "all");
+
+    List<Integer> cores = CpuAffinity.readCores(ProcessHandle.current().pid());
+    List<DevnetNode> nodes = Devnet.open(directory).readNodes();
+    for (int index = 0; index < nodes.size(); index++) {
+      Path file = new StateDirectory(directory).getProcessFile(nodes.get(index).nodeId());
+      long pid = Json.readFile(file, NodeProcess.class).pid();
+      List<Integer> expected = List.of(cores.get(index % cores.size()));
+      while (!ProcessHandle.of(pid).orElseThrow().info().command().orElse("").endsWith("java")) {
+        Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+      }
+      assertEquals(expected, CpuAffinity.readCores(pid));
+    }
+    assertEquals(List.of(2, 3, 4, 7), CpuAffinity.parseCores("\t2-4,7"));
+  }
+
+  /** The other two nodes answer their probes as ready, as on one side of a partition. */
+  @Test
+  void benchReportsAnOutageOfNodesThatReachNoQuorum() throws Exception {
+    runDevnet("up", "--nodes", 4, "--java-option=-XX:TieredStopAtLevel=1");
+    Devnet devnet = Devnet.open(directory);
+    List<DevnetNode> nodes = devnet.readNodes();
+    Path resultFile = directory.resolve("result.json");
+    var bench =
+        CompletableFuture.runAsync(
+            () ->
+                runCommand(
+                    "bench",
+                    "--dir",
+                    directory,
+                    "--rate=20",
+                    "--warmup=0s",
+                    "--duration=15s",
+                    "--timeout=2s",
+                    "--output",
+                    resultFile),
+            Thread::startVirtualThread);
+    try (NodeProber prober = new NodeProber(devnet.readGenesis())) {
+      while (prober.probeNodes(nodes).values().stream()
+          .allMatch(answer -> answer.localLedgerSize() == 0)) {
+        Thread.sleep(POLL_INTERVAL);
+      }
+    }
+    runDevnet("pause", nodes.get(0).nodeId(), nodes.get(1).nodeId());
+    bench.join();
+
+    JsonNode outages = Json.readFile(resultFile, JsonNode.class).get("outages");
+    assertEquals(
+        4, outages.findValuesAsText("node_id").stream().distinct().count(), outages.toString());
   }
 
   private void submitUntilStopped(CirraneClient client, Genesis genesis, MemberKey key) {
