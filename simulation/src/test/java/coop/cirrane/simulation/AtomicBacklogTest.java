@@ -3,6 +3,7 @@ package coop.cirrane.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
@@ -11,7 +12,9 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -71,6 +74,34 @@ class AtomicBacklogTest extends ClusterTest {
   void aPlainProposalDoesNotWaitForNewerAtomicOnes() {
     voteOnBacklog(40);
     assertTrue(getEntry(plain).index() < 10, "index " + getEntry(plain).index());
+  }
+
+  @Test
+  void aRefusedSetKeepsTheDeadlineOrderOfItsBatches() {
+    startCluster();
+    plain = client.submit(ProposalType.DISPATCH_RULE, Duration.ofMinutes(2));
+    advanceSeconds(1);
+    for (int index = 0; index < 40; index++) {
+      client.submit(client.createProposal(0, createChanges(1_100), "r" + index, LIFETIME));
+      cluster.advanceTime(Duration.ofMillis(200));
+    }
+    Set<SimulatedNode> refusingNodes = new HashSet<>();
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.getProcess()
+          .setSignerRefusals(request -> isMergedSet(request) && refusingNodes.add(node));
+    }
+    voteBeforeDeadline(plain.proposal().deadlineMs(), 41);
+    client.waitUntilSettled(TIMEOUT);
+    assertEquals(4, refusingNodes.size());
+    assertTrue(getEntry(plain).index() < 10, "index " + getEntry(plain).index());
+  }
+
+  /** Returns whether the request holds the ballot on the plain proposal's batch, among others. */
+  private static boolean isMergedSet(SigningRequest request) {
+    return request instanceof SigningRequest.SignBallots set
+        && set.batches().size() > 1
+        && set.batches().stream()
+            .anyMatch(item -> item.opening().height() == 1 && item.choices().countBallots() > 0);
   }
 
   private long countExpired() {

@@ -419,7 +419,7 @@ final class SetSigner {
           (own, choices) -> {
             own.signed = own.signed.subtract(choices);
             if (ballots.findBatch(own.openingHash, context.getEpochNumber()) != null) {
-              unsignedBatches.add(own);
+              addBatch(own);
             }
           });
       isolatedBatchCount = unsignedBatches.size();

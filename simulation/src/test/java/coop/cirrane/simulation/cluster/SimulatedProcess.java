@@ -36,6 +36,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,7 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
   private final Set<Digest> droppedProposalIds = new HashSet<>();
   private final SetMultimap<Digest, String> blockRecipients = HashMultimap.create();
   private boolean isSignerBusy;
+  private Predicate<SigningRequest> isRefused = _ -> false;
   private int searchDelayMs;
   private int pendingSearchDelayMs;
 
@@ -314,9 +316,14 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
     return costs.equals(CostModel.FREE) ? random.nextInt(3_000) + node.drawStallUs(random) : 0;
   }
 
+  /** Makes the signer refuse the requests that satisfy {@code isRefused}. */
+  public void setSignerRefusals(Predicate<SigningRequest> isRefused) {
+    this.isRefused = isRefused;
+  }
+
   @Override
   public void sign(SigningRequest request, Consumer<SigningResult> onResult) {
-    if (!node.getBehavior().allowsSigning(this, request)) {
+    if (isRefused.test(request) || !node.getBehavior().allowsSigning(this, request)) {
       schedule(Behavior.REFUSAL_DELAY_MS, () -> onResult.accept(Behavior.REFUSAL));
       return;
     }
