@@ -7,7 +7,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Utf8;
 import com.google.common.primitives.Bytes;
 import coop.cirrane.core.Limits;
-import coop.cirrane.core.codec.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -36,11 +35,12 @@ public record ValueKey(String type, String key) implements Comparable<ValueKey> 
 
   /** Returns the map key: the type, a zero byte and the UTF-8 of the key. */
   public static byte[] toBytes(String type, ByteBuffer key) {
-    return new ByteWriter(type.length() + 1 + key.remaining())
-        .writeFixed(type.getBytes(US_ASCII))
-        .writeByte(0)
-        .writeFixed(key)
-        .toBytes();
+    byte[] bytes = new byte[type.length() + 1 + key.remaining()];
+    for (int index = 0; index < type.length(); index++) {
+      bytes[index] = (byte) type.charAt(index);
+    }
+    key.get(key.position(), bytes, type.length() + 1, key.remaining());
+    return bytes;
   }
 
   public byte[] toBytes() {

@@ -3,9 +3,7 @@ package coop.cirrane.ledger.values;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
-import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.values.ValueHashes;
 import coop.cirrane.core.values.ValueKey;
 import coop.cirrane.core.values.ValueVersion;
 import coop.cirrane.ledger.table.KeyValue;
@@ -13,11 +11,11 @@ import coop.cirrane.ledger.table.KeyVersion;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects one block's writes to the map of values. Keys and values are UTF-8, and no buffer is
@@ -30,6 +28,9 @@ public final class Editor {
   private final TreeUpdate update;
   private final NavigableMap<byte[], KeyEdit> edits = new TreeMap<>(Arrays::compareUnsigned);
   private boolean isBuilt;
+
+  /** Callers ask about a key just before they write it. */
+  private @Nullable KeyEdit lastEdit;
 
   Editor(ValueMap parent, long timestampMs) {
     this.parent = parent;
@@ -94,26 +95,29 @@ public final class Editor {
     isBuilt = true;
     Tree tree = parent.tree;
     RowChanges changes = new RowChanges();
-    ValueHashes hasher = new ValueHashes();
-    ByteWriter log = new ByteWriter(edits.size() * 2 * LeafSummary.BYTE_COUNT);
-    int logSize = 0;
-    for (Map.Entry<byte[], KeyEdit> entry : edits.entrySet()) {
-      KeyRecord record = entry.getValue().writeRows(changes);
-      if (record != null) {
-        LeafSummary leaf = record.createSummary(entry.getKey(), hasher);
-        update.putLeaf(entry.getKey(), leaf, tree.nextSequence());
-        leaf.write(log.writeBytes(entry.getKey()));
-        logSize++;
+    RecordWriter records = new RecordWriter(changes, tree.nextPackNumber());
+    LeafLog log = new LeafLog(edits.size());
+    for (KeyEdit edit : edits.values()) {
+      LeafSummary leaf = edit.writeRows(changes, records);
+      if (leaf != null) {
+        update.putLeaf(edit.mapKey, leaf, tree.nextSequence());
+        log.addLeaf(edit.mapKey, leaf);
       }
     }
-    if (logSize > 0) {
+    if (log.size() > 0) {
+      records.finishPack();
       int[] logSizes = Arrays.copyOf(tree.logSizes(), tree.logSizes().length + 1);
-      logSizes[logSizes.length - 1] = logSize;
+      logSizes[logSizes.length - 1] = log.size();
       Page root = update.finish(changes);
       tree =
           WriteBack.storeTree(
-              new Tree(root, tree.nextSequence() + 1, logSizes, update.getMemoryByteCount()),
-              log.toBytes(),
+              new Tree(
+                  root,
+                  tree.nextSequence() + 1,
+                  logSizes,
+                  update.getMemoryByteCount(),
+                  records.getNextPackNumber()),
+              log.encode(),
               parent.store.maxMemoryByteCount,
               changes);
       changes.sortByKey();
@@ -123,7 +127,11 @@ public final class Editor {
 
   private KeyEdit getEdit(String type, ByteBuffer key) {
     checkState(!isBuilt, "the editor has built its map");
-    return edits.computeIfAbsent(
-        ValueKey.toBytes(type, key), mapKey -> new KeyEdit(mapKey, update.findLeaf(mapKey), rows));
+    byte[] mapKey = ValueKey.toBytes(type, key);
+    if (lastEdit == null || !Arrays.equals(lastEdit.mapKey, mapKey)) {
+      lastEdit =
+          edits.computeIfAbsent(mapKey, _ -> new KeyEdit(mapKey, update.findLeaf(mapKey), rows));
+    }
+    return lastEdit;
   }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One block's writes to one key. It reads the key's row only if scheduled versions need it. */
 final class KeyEdit {
-  private final byte[] mapKey;
+  final byte[] mapKey;
   private final @Nullable LeafSummary storedLeaf;
   private final RowSource rows;
   private @Nullable KeyRecord storedRecord;
@@ -74,12 +74,12 @@ final class KeyEdit {
     record = new KeyRecord(List.of(), hasUnknownVersions, version, value);
   }
 
-  /** Adds the key's rows to {@code changes}, and returns its record, if this block wrote it. */
-  @Nullable KeyRecord writeRows(RowChanges changes) {
+  /** Adds the key's rows to {@code changes}, and returns its leaf, if this block wrote it. */
+  @Nullable LeafSummary writeRows(RowChanges changes, RecordWriter records) {
     if (record == null) {
       return null;
     }
-    changes.putRow(RowKeys.forRecord(mapKey), record.encode());
+
     boolean hadEarlierVersions = storedLeaf != null && storedLeaf.hasEarlierVersions();
     if (hadEarlierVersions || displacedValues != null) {
       Set<Long> retainedVersions =
@@ -100,7 +100,7 @@ final class KeyEdit {
             });
       }
     }
-    return record;
+    return records.writeRecord(mapKey, record, storedLeaf == null);
   }
 
   private @Nullable KeyRecord findCurrentRecord() {
@@ -109,7 +109,7 @@ final class KeyEdit {
 
   private @Nullable KeyRecord findStoredRecord() {
     if (storedRecord == null && storedLeaf != null) {
-      storedRecord = KeyRecord.decode(rows.getRow(RowKeys.forRecord(mapKey)));
+      storedRecord = RecordWriter.readRecord(rows, mapKey, storedLeaf);
     }
     return storedRecord;
   }

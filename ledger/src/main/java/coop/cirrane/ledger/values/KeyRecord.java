@@ -4,7 +4,6 @@ import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.merkle.MerkleTree;
 import coop.cirrane.core.proposal.ValueSchedule;
 import coop.cirrane.core.values.ValueHashes;
@@ -14,10 +13,11 @@ import coop.cirrane.ledger.table.KeyValue;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
 /**
- * The row of one key: the versions that were in force or scheduled at its last write.
+ * The versions of one key that were in force or scheduled at its last write.
  *
  * @param earlier the versions below {@code latest}, by ascending version and start; each value has
  *     its own row
@@ -26,35 +26,32 @@ import java.util.stream.IntStream;
  * @param value the UTF-8 of the value of {@code latest}
  */
 record KeyRecord(
-    List<ValueVersion> earlier, boolean hasUnknownVersions, ValueVersion latest, byte[] value)
-    implements Encodable {
-  static KeyRecord read(ByteReader reader) {
+    List<ValueVersion> earlier, boolean hasUnknownVersions, ValueVersion latest, byte[] value) {
+  /** Reads a stored record, which omits the hash of its value and what {@code leaf} holds. */
+  static KeyRecord readRow(ByteReader reader, LeafSummary leaf) {
+    List<ValueVersion> earlier =
+        reader.readList(ValueMap.MAX_SCHEDULED_VERSIONS, ValueVersion::read);
+    boolean hasUnknownVersions = reader.readBoolean();
+    long changedMs = VarLongs.read(reader);
+    long effectiveMs = VarLongs.read(reader) - 1;
+    byte[] value = reader.readBytes(Limits.MAX_VALUE_BYTES);
     return new KeyRecord(
-        reader.readList(ValueMap.MAX_SCHEDULED_VERSIONS, ValueVersion::read),
-        reader.readBoolean(),
-        ValueVersion.read(reader),
-        reader.readBytes(Limits.MAX_VALUE_BYTES));
+        earlier,
+        hasUnknownVersions,
+        new ValueVersion(
+            leaf.version(),
+            leaf.ledgerIndex(),
+            changedMs,
+            effectiveMs < 0 ? OptionalLong.empty() : OptionalLong.of(effectiveMs),
+            Digest.hash(value)),
+        value);
   }
 
-  static KeyRecord decode(byte[] row) {
-    return ByteReader.decode(row, KeyRecord::read);
-  }
-
-  @Override
-  public void write(ByteWriter writer) {
-    writer.writeList(earlier).writeBoolean(hasUnknownVersions).write(latest).writeBytes(value);
-  }
-
-  @Override
-  public byte[] encode() {
-    return new ByteWriter(
-            ByteWriter.getCountLength(earlier.size())
-                + 1
-                + (earlier.size() + 1) * ValueVersion.BYTE_COUNT
-                + ByteWriter.getCountLength(value.length)
-                + value.length)
-        .write(this)
-        .toBytes();
+  void writeRow(ByteWriter writer) {
+    writer.writeList(earlier).writeBoolean(hasUnknownVersions);
+    VarLongs.write(writer, latest.changedMs());
+    VarLongs.write(writer, latest.effectiveMs().orElse(-1) + 1);
+    writer.writeBytes(value);
   }
 
   /** Returns the versions that stay if one that starts after {@code timestampMs} is added. */
@@ -85,13 +82,9 @@ record KeyRecord(
     return new MerkleTree(IntStream.range(0, earlier.size()).mapToObj(this::getPeriod).toList());
   }
 
-  LeafSummary createSummary(byte[] mapKey, ValueHashes hashes) {
+  Digest hashLeaf(byte[] mapKey, ValueHashes hasher) {
     Digest earlierRoot = earlier.isEmpty() ? Digest.ZERO : buildEarlierTree().computeRoot();
-    return new LeafSummary(
-        hashes.hashLeaf(mapKey, latest, hasUnknownVersions, earlier.size(), earlierRoot),
-        latest.version(),
-        latest.ledgerIndex(),
-        !earlier.isEmpty());
+    return hasher.hashLeaf(mapKey, latest, hasUnknownVersions, earlier.size(), earlierRoot);
   }
 
   KeyValue toKeyValue() {

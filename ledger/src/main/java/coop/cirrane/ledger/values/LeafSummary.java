@@ -1,26 +1,26 @@
 package coop.cirrane.ledger.values;
 
-import coop.cirrane.core.codec.ByteReader;
-import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.codec.Encodable;
 
-/** What a page holds of a {@link KeyRecord}: enough to replace it without reading its row. */
-record LeafSummary(Digest hash, long version, long ledgerIndex, boolean hasEarlierVersions)
-    implements Encodable {
-  static final int BYTE_COUNT = Digest.LENGTH + 2 * Long.BYTES + 1;
+/**
+ * What a page holds of a {@link KeyRecord}: enough to find it, and to replace it without reading
+ * it.
+ *
+ * @param location see {@link RecordWriter}
+ */
+record LeafSummary(
+    Digest hash, long version, long ledgerIndex, boolean hasEarlierVersions, long location) {
+  /** The number of words that hold all but the hash. */
+  static final int WORD_COUNT = 3;
 
-  static LeafSummary read(ByteReader reader) {
+  static LeafSummary fromWords(Digest hash, long[] words, int offset) {
     return new LeafSummary(
-        Digest.read(reader), reader.readLong(), reader.readLong(), reader.readBoolean());
+        hash, words[offset] >>> 1, words[offset + 1], (words[offset] & 1) != 0, words[offset + 2]);
   }
 
-  @Override
-  public void write(ByteWriter writer) {
-    writer
-        .writeDigest(hash)
-        .writeLong(version)
-        .writeLong(ledgerIndex)
-        .writeBoolean(hasEarlierVersions);
+  void copyWords(long[] words, int offset) {
+    words[offset] = version << 1 | (hasEarlierVersions ? 1 : 0);
+    words[offset + 1] = ledgerIndex;
+    words[offset + 2] = location;
   }
 }

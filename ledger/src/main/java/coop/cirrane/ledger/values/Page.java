@@ -7,7 +7,6 @@ import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.merkle.MerkleHashes;
 import coop.cirrane.core.values.ValueHashes;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +26,10 @@ final class Page {
   /** The sequence number of a page that equals its row. */
   static final long CLEAN = Long.MAX_VALUE;
 
-  private static final int OBJECT_OVERHEAD_BYTES = 160;
-  private static final int DETAIL_BYTES = LeafSummary.BYTE_COUNT - Digest.LENGTH;
+  private static final int OBJECT_OVERHEAD_BYTES = 176;
+  private static final int DETAIL_WORDS = LeafSummary.WORD_COUNT;
   private static final Page[] NO_CHILDREN = {};
-  private static final byte[] NO_DETAILS = {};
+  private static final long[] NO_DETAILS = {};
 
   final int level;
 
@@ -53,12 +52,12 @@ final class Page {
   private byte[] hashes;
 
   /** At level 0, the rest of each slot's {@link LeafSummary}. */
-  private byte[] details;
+  private long[] details;
 
   /** A bit for each slot that has changed since the last {@link #updateHashes}. */
   private int changedSlots;
 
-  private Page(int level, PageKeys keys, @Nullable Page[] children, byte[] hashes, byte[] details) {
+  private Page(int level, PageKeys keys, @Nullable Page[] children, byte[] hashes, long[] details) {
     this.level = level;
     this.keys = keys;
     this.children = children;
@@ -81,20 +80,24 @@ final class Page {
     reader.skipFixed(size * Digest.LENGTH);
     Page page =
         level == 0
-            ? new Page(level, keys, NO_CHILDREN, hashes, reader.readFixed(size * DETAIL_BYTES))
+            ? new Page(level, keys, NO_CHILDREN, hashes, new long[size * DETAIL_WORDS])
             : new Page(level, keys, new Page[size], hashes, NO_DETAILS);
+    for (int index = 0; index < page.details.length; index++) {
+      page.details[index] = VarLongs.read(reader);
+    }
     page.changedSlots = (1 << size) - 1;
     return page;
   }
 
   private byte[] encode() {
     ByteWriter writer =
-        new ByteWriter(1 + keys.getByteCount() + size() * (1 + Digest.LENGTH) + details.length);
+        new ByteWriter(keys.getMemoryByteCount() + size() * Digest.LENGTH + 4 * details.length);
     keys.write(writer);
-    return writer
-        .writeFixed(hashes, getHashOffset(0), size() * Digest.LENGTH)
-        .writeFixed(details)
-        .toBytes();
+    writer.writeFixed(hashes, getHashOffset(0), size() * Digest.LENGTH);
+    for (long word : details) {
+      VarLongs.write(writer, word);
+    }
+    return writer.toBytes();
   }
 
   void writeRow(byte[] lowKey, RowChanges changes) {
@@ -107,10 +110,10 @@ final class Page {
 
   int getMemoryByteCount() {
     return OBJECT_OVERHEAD_BYTES
-        + keys.getByteCount()
+        + keys.getMemoryByteCount()
         + hashes.length
-        + details.length
-        + 6 * size();
+        + Long.BYTES * details.length
+        + Integer.BYTES * children.length;
   }
 
   Digest getNodeHash(int nodeNumber) {
@@ -122,9 +125,7 @@ final class Page {
   }
 
   LeafSummary getLeaf(int index) {
-    ByteBuffer buffer = ByteBuffer.wrap(details, index * DETAIL_BYTES, DETAIL_BYTES);
-    return new LeafSummary(
-        getSlotHash(index), buffer.getLong(), buffer.getLong(), buffer.get() != 0);
+    return LeafSummary.fromWords(getSlotHash(index), details, index * DETAIL_WORDS);
   }
 
   /** Returns the child, from its row if it is not in memory. */
@@ -168,16 +169,8 @@ final class Page {
   }
 
   void setLeaf(int index, LeafSummary leaf) {
-    Digest hash = leaf.hash();
-    ByteBuffer.wrap(hashes, getHashOffset(index), Digest.LENGTH)
-        .putLong(hash.word0())
-        .putLong(hash.word1())
-        .putLong(hash.word2())
-        .putLong(hash.word3());
-    ByteBuffer.wrap(details, index * DETAIL_BYTES, DETAIL_BYTES)
-        .putLong(leaf.version())
-        .putLong(leaf.ledgerIndex())
-        .put((byte) (leaf.hasEarlierVersions() ? 1 : 0));
+    System.arraycopy(leaf.hash().toBytes(), 0, hashes, getHashOffset(index), Digest.LENGTH);
+    leaf.copyWords(details, index * DETAIL_WORDS);
     changedSlots |= 1 << index;
   }
 
@@ -188,21 +181,24 @@ final class Page {
 
   /** Adds an unset slot, which may take the page one above {@link #MAX_SLOT_COUNT}. */
   void insertSlot(int index, byte[] key) {
-    hashes = insertGap(hashes, getHashOffset(index), Digest.LENGTH);
+    int laterCount = size() - index;
+    hashes = Arrays.copyOf(hashes, hashes.length + Digest.LENGTH);
+    System.arraycopy(
+        hashes, getHashOffset(index), hashes, getHashOffset(index + 1), laterCount * Digest.LENGTH);
     if (level == 0) {
-      details = insertGap(details, index * DETAIL_BYTES, DETAIL_BYTES);
+      details = Arrays.copyOf(details, details.length + DETAIL_WORDS);
+      System.arraycopy(
+          details,
+          index * DETAIL_WORDS,
+          details,
+          (index + 1) * DETAIL_WORDS,
+          laterCount * DETAIL_WORDS);
     } else {
       children = Arrays.copyOf(children, size() + 1);
-      System.arraycopy(children, index, children, index + 1, size() - index);
+      System.arraycopy(children, index, children, index + 1, laterCount);
     }
     keys = keys.insertKey(index, key);
     changedSlots |= (1 << size()) - (1 << index);
-  }
-
-  private static byte[] insertGap(byte[] bytes, int offset, int length) {
-    byte[] result = Arrays.copyOf(bytes, bytes.length + length);
-    System.arraycopy(bytes, offset, result, offset + length, bytes.length - offset);
-    return result;
   }
 
   /** Moves the upper half of the slots to a new page, and returns it. */
@@ -216,10 +212,10 @@ final class Page {
   }
 
   private void retainSlots(int fromIndex, int toIndex) {
-    keys = keys.copyRange(fromIndex, toIndex);
+    keys = PageKeys.create(keys.listKeys(fromIndex, toIndex));
     hashes = Arrays.copyOfRange(hashes, fromIndex * Digest.LENGTH, getHashOffset(toIndex));
     if (level == 0) {
-      details = Arrays.copyOfRange(details, fromIndex * DETAIL_BYTES, toIndex * DETAIL_BYTES);
+      details = Arrays.copyOfRange(details, fromIndex * DETAIL_WORDS, toIndex * DETAIL_WORDS);
     } else {
       children = Arrays.copyOfRange(children, fromIndex, toIndex);
     }

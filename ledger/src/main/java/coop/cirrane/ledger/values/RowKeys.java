@@ -10,7 +10,13 @@ final class RowKeys {
   private static final int RECORD = 0x33;
   private static final int EARLIER_VALUE = 0x34;
 
+  private static final int PACK = 0x35;
+
   private RowKeys() {}
+
+  static byte[] forPack(long packNumber) {
+    return new ByteWriter(1 + Long.BYTES).writeByte(PACK).writeLong(packNumber).toBytes();
+  }
 
   static byte[] forRoot() {
     return new byte[] {ROOT};

@@ -6,7 +6,6 @@ import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
-import coop.cirrane.core.values.ValueKey;
 
 /**
  * One immutable version of the B+ tree. The pages that differ from their rows are in memory. The
@@ -16,24 +15,39 @@ import coop.cirrane.core.values.ValueKey;
  * @param logSizes the number of keys in each stored log, oldest first
  * @param memoryByteCount the size of the pages in memory
  */
-record Tree(Page root, long nextSequence, int[] logSizes, long memoryByteCount) {
+record Tree(
+    Page root, long nextSequence, int[] logSizes, long memoryByteCount, long nextPackNumber) {
   static final Tree EMPTY =
-      new Tree(Page.createEmpty(0), 0, new int[0], Page.createEmpty(0).getMemoryByteCount());
+      new Tree(
+          Page.createEmpty(0),
+          0,
+          new int[0],
+          Page.createEmpty(0).getMemoryByteCount(),
+          RecordWriter.FIRST_PACK_NUMBER);
 
   /** The row from which a tree is loaded. */
-  record RootRow(int level, Digest hash, long firstSequence, long nextSequence)
+  record RootRow(int level, Digest hash, long firstSequence, long nextSequence, long nextPackNumber)
       implements Encodable {
     static RootRow decode(byte[] row) {
       return ByteReader.decode(
           row,
           reader ->
               new RootRow(
-                  reader.readByte(), Digest.read(reader), reader.readLong(), reader.readLong()));
+                  reader.readByte(),
+                  Digest.read(reader),
+                  reader.readLong(),
+                  reader.readLong(),
+                  reader.readLong()));
     }
 
     @Override
     public void write(ByteWriter writer) {
-      writer.writeByte(level).write(hash).writeLong(firstSequence).writeLong(nextSequence);
+      writer
+          .writeByte(level)
+          .write(hash)
+          .writeLong(firstSequence)
+          .writeLong(nextSequence)
+          .writeLong(nextPackNumber);
     }
   }
 
@@ -51,10 +65,10 @@ record Tree(Page root, long nextSequence, int[] logSizes, long memoryByteCount) 
     int[] logSizes = new int[Math.toIntExact(stored.nextSequence - stored.firstSequence)];
     for (int index = 0; index < logSizes.length; index++) {
       long sequence = stored.firstSequence + index;
-      ByteReader log = new ByteReader(rows.getRow(RowKeys.forLog(sequence)));
-      for (; log.hasRemaining(); logSizes[index]++) {
-        update.putLeaf(log.readBytes(ValueKey.MAX_BYTES), LeafSummary.read(log), sequence);
-      }
+      logSizes[index] =
+          LeafLog.readLeaves(
+              rows.getRow(RowKeys.forLog(sequence)),
+              (key, leaf) -> update.putLeaf(key, leaf, sequence));
     }
     Page root = update.finish(new RowChanges());
     checkState(
@@ -62,7 +76,8 @@ record Tree(Page root, long nextSequence, int[] logSizes, long memoryByteCount) 
         "the stored map of values has the root %s, expected %s",
         root.getNodeHash(0),
         stored.hash);
-    return new Tree(root, stored.nextSequence, logSizes, update.getMemoryByteCount());
+    return new Tree(
+        root, stored.nextSequence, logSizes, update.getMemoryByteCount(), stored.nextPackNumber);
   }
 
   Digest getRootHash() {
@@ -70,6 +85,7 @@ record Tree(Page root, long nextSequence, int[] logSizes, long memoryByteCount) 
   }
 
   RootRow toRootRow() {
-    return new RootRow(root.level, getRootHash(), nextSequence - logSizes.length, nextSequence);
+    return new RootRow(
+        root.level, getRootHash(), nextSequence - logSizes.length, nextSequence, nextPackNumber);
   }
 }

@@ -37,8 +37,8 @@ public final class ValueMap {
   /** Returns the highest version of a key, which may not be in force yet. */
   public Optional<KeyValue> findLatest(String type, String key) {
     byte[] mapKey = ValueKey.toBytes(type, ByteBuffer.wrap(key.getBytes(StandardCharsets.UTF_8)));
-    return Optional.ofNullable(findRow(RowKeys.forRecord(mapKey)))
-        .map(row -> KeyRecord.decode(row).toKeyValue());
+    return Optional.ofNullable(TreeUpdate.start(tree, this::findRow).findLeaf(mapKey))
+        .map(leaf -> RecordWriter.readRecord(this::findRow, mapKey, leaf).toKeyValue());
   }
 
   /**

@@ -49,7 +49,8 @@ final class WriteBack {
             root,
             tree.nextSequence(),
             Arrays.copyOfRange(logSizes, droppedCount, logSizes.length),
-            writeBack.memoryByteCount);
+            writeBack.memoryByteCount,
+            tree.nextPackNumber());
     changes.putRow(RowKeys.forRoot(), stored.toRootRow().encode());
     return stored;
   }
