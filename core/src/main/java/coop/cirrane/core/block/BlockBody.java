@@ -141,6 +141,11 @@ public record BlockBody(
     checkArgument(
         body.hasVersion2Ballots() == isVersion2,
         "a body without ballot sets and late ballots must have the version 1 layout");
+    checkArgument(
+        body.evidence.stream()
+            .allMatch(
+                item -> item instanceof Evidence.OfClaims || item instanceof Evidence.OfChoices),
+        "evidence of range records needs rules version 4");
     return body;
   }
 

@@ -200,9 +200,9 @@ public record BlockHeader(
     return extension.isPresent() == (rulesVersion >= RulesVersion.FOURTH);
   }
 
-  /** Returns the header log's leaf of the chain's block at this height. Requires the extension. */
+  /** Returns this header's leaf, which no header log holds for a tail. Requires the extension. */
   public HeaderLogLeaf toLogLeaf() {
-    return new HeaderLogLeaf(extension.orElseThrow().firstProposalNumber(), computeChainHash());
+    return new HeaderLogLeaf(extension.orElseThrow().firstProposalNumber(), computeHash());
   }
 
   /** Returns whether the two headers show by themselves that no chain holds both blocks. */

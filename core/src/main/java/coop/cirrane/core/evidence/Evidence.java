@@ -3,18 +3,23 @@ package coop.cirrane.core.evidence;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import coop.cirrane.core.Limits;
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Domain;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.range.Anchor;
+import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.crypto.SignatureScheme;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
-/** The signatures behind an offense entry. */
+/** The signatures behind an offense entry or a conflict entry. */
 public sealed interface Evidence extends Encodable {
   long epoch();
 
@@ -35,14 +40,38 @@ public sealed interface Evidence extends Encodable {
   }
 
   static Evidence read(ByteReader reader) {
-    if (reader.peekByte() != OfChoices.TAG) {
+    if (reader.peekByte() < OfContradiction.TAG) {
       return new OfClaims(reader.readLong(), SignedClaim.read(reader), SignedClaim.read(reader));
     }
-    reader.skipFixed(1);
-    return new OfChoices(
-        reader.readLong(),
-        reader.readCount(Limits.MAX_NODE_COUNT - 1),
-        ByteBuffer.wrap(reader.readBytes(OfChoices.MAX_CONFLICT_BYTES)));
+    int tag = reader.readByte();
+    long epoch = reader.readLong();
+    int offenderIndex = reader.readCount(Limits.MAX_NODE_COUNT - 1);
+    return switch (tag) {
+      case OfContradiction.TAG ->
+          new OfContradiction(epoch, offenderIndex, reader.readLong(), RangeRecord.read(reader));
+      case OfRecords.TAG ->
+          new OfRecords(
+              epoch,
+              offenderIndex,
+              reader.readLong(),
+              EpochRecord.read(reader),
+              EpochRecord.read(reader),
+              reader.readOptional(Ancestry::read));
+      default ->
+          new OfChoices(
+              epoch,
+              offenderIndex,
+              ByteBuffer.wrap(reader.readBytes(OfChoices.MAX_CONFLICT_BYTES)));
+    };
+  }
+
+  private static void checkOffender(long epoch, int offenderIndex) {
+    checkArgument(
+        epoch >= 0 && offenderIndex >= 0 && offenderIndex < Limits.MAX_NODE_COUNT,
+        "epoch must be >= 0 and offenderIndex below %s, got %s and %s",
+        Limits.MAX_NODE_COUNT,
+        epoch,
+        offenderIndex);
   }
 
   /**
@@ -100,17 +129,121 @@ public sealed interface Evidence extends Encodable {
     private static final int TAG = 0xff;
 
     public OfChoices {
-      checkArgument(
-          epoch >= 0 && offenderIndex >= 0 && offenderIndex < Limits.MAX_NODE_COUNT,
-          "epoch must be >= 0 and offenderIndex below %s, got %s and %s",
-          Limits.MAX_NODE_COUNT,
-          epoch,
-          offenderIndex);
+      checkOffender(epoch, offenderIndex);
     }
 
     @Override
     public void write(ByteWriter writer) {
       writer.writeByte(TAG).writeLong(epoch).writeCount(offenderIndex).writeBytes(conflict.array());
+    }
+
+    @Override
+    public OffenseKind kind() {
+      return OffenseKind.CONFLICTING_BALLOTS;
+    }
+
+    @Override
+    public IntStream streamOffenders() {
+      return IntStream.of(offenderIndex);
+    }
+  }
+
+  /**
+   * Two records of one voter with different choices, from rules version 4 on. {@code
+   * RecordEvidence} verifies it. The ledger's state decides whether the voter is to blame.
+   *
+   * @param proposalNumber the first number on which the records differ
+   * @param first its anchor is that of {@code second}, or is below it
+   * @param ancestry present exactly if the anchors differ
+   */
+  record OfRecords(
+      long epoch,
+      int offenderIndex,
+      long proposalNumber,
+      EpochRecord first,
+      EpochRecord second,
+      Optional<Ancestry> ancestry)
+      implements Evidence {
+    private static final int TAG = 0xfe;
+
+    public OfRecords {
+      checkOffender(epoch, offenderIndex);
+      checkArgument(
+          first.epoch() <= epoch && second.epoch() <= epoch,
+          "the epochs of the records must be <= %s, got %s and %s",
+          epoch,
+          first.epoch(),
+          second.epoch());
+      checkArgument(
+          first
+              .record()
+              .choices()
+              .findConflict(second.record().choices())
+              .equals(OptionalLong.of(proposalNumber)),
+          "proposal_number %s is not the first on which the records differ",
+          proposalNumber);
+      Anchor firstAnchor = first.record().anchor();
+      Anchor secondAnchor = second.record().anchor();
+      checkArgument(
+          ancestry.isPresent()
+              ? firstAnchor.height() < secondAnchor.height()
+              : firstAnchor.equals(secondAnchor),
+          "expected equal anchors without an ancestry, or a lower first anchor with one");
+    }
+
+    /** Returns this evidence for a later epoch, in which the voter has {@code nodeIndex}. */
+    public OfRecords withEpoch(long laterEpoch, int nodeIndex) {
+      return new OfRecords(laterEpoch, nodeIndex, proposalNumber, first, second, ancestry);
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer
+          .writeByte(TAG)
+          .writeLong(epoch)
+          .writeCount(offenderIndex)
+          .writeLong(proposalNumber)
+          .write(first)
+          .write(second)
+          .writeOptional(ancestry);
+    }
+
+    @Override
+    public OffenseKind kind() {
+      return OffenseKind.CONFLICTING_BALLOTS;
+    }
+
+    @Override
+    public IntStream streamOffenders() {
+      return IntStream.of(offenderIndex);
+    }
+  }
+
+  /**
+   * A record of a block in {@code epoch} that contradicts a recorded ballot, from rules version 4
+   * on. Execution derives it, so it is never an input. Its proof adds the earlier record.
+   */
+  record OfContradiction(long epoch, int offenderIndex, long proposalNumber, RangeRecord record)
+      implements Evidence {
+    private static final int TAG = 0xfd;
+
+    public OfContradiction {
+      checkOffender(epoch, offenderIndex);
+      Limits.checkCounter("proposal_number", proposalNumber);
+      checkArgument(
+          record.choices().get(proposalNumber) != Choice.BLANK,
+          "the record has no ballot on proposal_number %s",
+          proposalNumber);
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer
+          .writeByte(TAG)
+          .writeLong(epoch)
+          .writeCount(offenderIndex)
+          .writeLong(proposalNumber)
+          .write(record);
     }
 
     @Override

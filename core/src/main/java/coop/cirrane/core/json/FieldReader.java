@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -148,6 +149,10 @@ final class FieldReader {
 
   <T> T getObject(String name, Function<FieldReader, T> read) {
     return readObject(getNode(name), getPath(name), read);
+  }
+
+  <T> Optional<T> findObject(String name, Function<FieldReader, T> read) {
+    return has(name) ? Optional.of(getObject(name, read)) : Optional.empty();
   }
 
   <T> List<T> getObjects(String name, int maxCount, Function<FieldReader, T> read) {

@@ -106,7 +106,7 @@ final class VoteForms {
     return new Head(readHeader(in), finalization.signers(), finalization.signature());
   }
 
-  private static void writeAttestation(FieldWriter out, Attestation attestation) {
+  static void writeAttestation(FieldWriter out, Attestation attestation) {
     switch (attestation) {
       case Attestation.Single single ->
           out.put("signer_index", single.signerIndex()).put("signature", single.signature());
@@ -127,7 +127,7 @@ final class VoteForms {
         ProposalForms.readSignature(in));
   }
 
-  private static Attestation.Aggregate readAggregate(FieldReader in) {
+  static Attestation.Aggregate readAggregate(FieldReader in) {
     int nodeCount = (int) in.getInteger("node_count", 0, Limits.MAX_NODE_COUNT);
     return new Attestation.Aggregate(
         new NodeSet(nodeCount, BitSet.valueOf(in.getBytes("signers", Math.ceilDiv(nodeCount, 8)))),
@@ -233,10 +233,15 @@ final class VoteForms {
                   "conflict",
                   ChoiceConflict.decode(choices).orElseThrow(),
                   ConflictForms::writeConflict);
+      case Evidence.OfRecords records -> RecordForms.writeEvidence(out, records);
+      case Evidence.OfContradiction contradiction -> RecordForms.writeEvidence(out, contradiction);
     }
   }
 
   static Evidence readEvidence(FieldReader in) {
+    if (in.has("proposal_number")) {
+      return RecordForms.readEvidence(in);
+    }
     if (!in.has("conflict")) {
       return readClaimEvidence(in);
     }

@@ -182,6 +182,7 @@ public record ChoiceConflict(
               decode(choices)
                   .map(found -> found.verify(scheme, epoch, choices.offenderIndex(), findEpoch))
                   .orElse(false);
+          case Evidence.OfRecords _, Evidence.OfContradiction _ -> false;
         };
   }
 

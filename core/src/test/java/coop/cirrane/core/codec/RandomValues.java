@@ -29,6 +29,8 @@ import coop.cirrane.core.epoch.NodeSet;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.epoch.VoterTable;
+import coop.cirrane.core.evidence.Ancestry;
+import coop.cirrane.core.evidence.EpochRecord;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.OffenseKind;
 import coop.cirrane.core.evidence.SignedClaim;
@@ -37,6 +39,10 @@ import coop.cirrane.core.proposal.MemberSignature;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.core.range.Anchor;
+import coop.cirrane.core.range.RangeChoices;
+import coop.cirrane.core.range.RangeRecord;
+import coop.cirrane.core.range.VoterAttestation;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
@@ -45,7 +51,9 @@ import coop.cirrane.crypto.BlsPublicKey;
 import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.crypto.Ed25519PublicKey;
 import coop.cirrane.crypto.Ed25519Signature;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
@@ -319,6 +327,34 @@ public record RandomValues(Random random) {
         new HeaderExtension(
             nextCounter(), nextCounter(), nextDigest(), nextDigest(), random.nextBoolean());
     return nextHeader(nextDigest()).withExtension(Optional.of(extension));
+  }
+
+  public Evidence nextRecordEvidence() {
+    long number = nextCounter();
+    Anchor anchor = new Anchor(nextCounter() + 1, nextDigest());
+    EpochRecord first = nextEpochRecord(anchor, number, Choice.YES);
+    if (random.nextInt(3) == 0) {
+      return new Evidence.OfContradiction(9, random.nextInt(600), number, first.record());
+    }
+    Optional<Ancestry> ancestry = Optional.empty();
+    if (random.nextBoolean()) {
+      anchor = new Anchor(anchor.height() + 1, nextDigest());
+      ByteBuffer header = ByteBuffer.wrap(nextExtendedHeader().encode());
+      ancestry = Optional.of(new Ancestry(header, nextCounter(), nextList(0, 3, this::nextDigest)));
+    }
+    EpochRecord second = nextEpochRecord(anchor, number, Choice.NO);
+    return new Evidence.OfRecords(9, random.nextInt(600), number, first, second, ancestry);
+  }
+
+  private EpochRecord nextEpochRecord(Anchor anchor, long number, Choice choice) {
+    return new EpochRecord(
+        random.nextInt(10),
+        new RangeRecord(
+            anchor,
+            RangeChoices.of(Map.of(number, choice, number + random.nextInt(1, 99), Choice.YES)),
+            random.nextBoolean()
+                ? new VoterAttestation.Single(random.nextInt(600), nextEd25519Signature())
+                : new VoterAttestation.Aggregate(nextNodeSet(), nextCompressedSignature())));
   }
 
   public Entry nextCountedEntry() {

@@ -12,6 +12,7 @@ import coop.cirrane.core.codec.RandomValues;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.core.receipt.EpochChain;
@@ -65,6 +66,9 @@ class JsonFuzzTest {
     fuzzForm(new Snapshot(1, snapshot.members(), snapshot.nodes()), Snapshot.class);
     fuzzForm(values.nextNumberedSnapshot(), Snapshot.class);
     fuzzForm(values.nextExtendedHeader(), BlockHeader.class);
+    for (int index = 0; index < 4; index++) {
+      fuzzForm(values.nextRecordEvidence(), Evidence.class);
+    }
     fuzzForm(values.nextCountedEntry(), Entry.class);
     fuzzForm(values.nextConflictEntry(), Entry.class);
   }

@@ -281,6 +281,7 @@ public final class ChainState implements LedgerState {
               claims.first().attestation().fitsNodeCount(snapshot.nodeCount())
                   && claims.second().attestation().fitsNodeCount(snapshot.nodeCount());
           case Evidence.OfChoices choices -> isNewOffense(choices);
+          case Evidence.OfRecords _, Evidence.OfContradiction _ -> false;
         };
     if (!isAdmissible) {
       return List.of();

@@ -1,0 +1,97 @@
+package coop.cirrane.core.block;
+
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.DecodingException;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.RulesVersion;
+import coop.cirrane.core.evidence.Ancestry;
+import coop.cirrane.core.evidence.EpochRecord;
+import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.merkle.MerkleNodeSource;
+import coop.cirrane.core.merkle.MerkleProofs;
+import coop.cirrane.core.range.Anchor;
+import coop.cirrane.crypto.SignatureScheme;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.LongFunction;
+
+/** Creates and verifies the parts of {@link Evidence.OfRecords}, without the ledger's state. */
+public final class RecordEvidence {
+  private RecordEvidence() {}
+
+  /** Requires that {@code headerLog} holds the chain up to {@code later}, with {@code earlier}. */
+  public static Ancestry proveAncestry(
+      BlockHeader earlier, BlockHeader later, MerkleNodeSource headerLog) {
+    HeaderExtension extension = earlier.extension().orElseThrow();
+    return new Ancestry(
+        ByteBuffer.wrap(later.encode()),
+        extension.firstProposalNumber(),
+        headerLog.proveInclusion(
+            extension.headerCount(), later.extension().orElseThrow().headerCount()));
+  }
+
+  /** Returns whether the offender signed both records, and whether one chain has both anchors. */
+  public static boolean verify(
+      SignatureScheme scheme,
+      Evidence.OfRecords evidence,
+      LongFunction<Optional<Epoch>> findEpoch) {
+    Epoch epoch = findEpoch.apply(evidence.epoch()).orElse(null);
+    if (epoch == null || evidence.offenderIndex() >= epoch.snapshot().nodeCount()) {
+      return false;
+    }
+    int voterNumber = epoch.snapshot().getVoterNumber(evidence.offenderIndex());
+    return areLinked(
+            evidence.first().record().anchor(),
+            evidence.second().record().anchor(),
+            evidence.ancestry())
+        && isSignedBy(scheme, evidence.first(), voterNumber, findEpoch)
+        && isSignedBy(scheme, evidence.second(), voterNumber, findEpoch);
+  }
+
+  /** Returns whether {@code signed} is valid in its epoch, and that voter is among its signers. */
+  public static boolean isSignedBy(
+      SignatureScheme scheme,
+      EpochRecord signed,
+      int voterNumber,
+      LongFunction<Optional<Epoch>> findEpoch) {
+    Epoch epoch = findEpoch.apply(signed.epoch()).orElse(null);
+    if (epoch == null || epoch.rulesVersion() < RulesVersion.FOURTH) {
+      return false;
+    }
+    int[] signerIndexes = signed.record().attestation().listNodeIndexes(epoch.snapshot());
+    return Arrays.binarySearch(signerIndexes, epoch.snapshot().indexOfVoter(voterNumber)) >= 0
+        && signed.record().verify(scheme, epoch);
+  }
+
+  /**
+   * Returns whether the anchors are equal and there is no ancestry, or the ancestry shows that
+   * {@code earlier} is an ancestor of {@code later}, at the heights that they name.
+   */
+  public static boolean areLinked(Anchor earlier, Anchor later, Optional<Ancestry> ancestry) {
+    if (ancestry.isEmpty()) {
+      return earlier.equals(later);
+    }
+    BlockHeader header;
+    try {
+      header = decodeLaterHeader(ancestry.get());
+    } catch (DecodingException e) {
+      return false;
+    }
+    HeaderExtension extension = header.extension().orElse(null);
+    return extension != null
+        && later.height() == header.height()
+        && later.hash().equals(header.computeHash())
+        && MerkleProofs.verifyInclusion(
+            new HeaderLogLeaf(ancestry.get().firstProposalNumber(), earlier.hash()).computeHash(),
+            extension.headerCount() - (later.height() - earlier.height()),
+            extension.headerCount(),
+            ancestry.get().path(),
+            extension.headerRoot());
+  }
+
+  /** Throws {@link DecodingException}, but never for the ancestry of verified evidence. */
+  public static BlockHeader decodeLaterHeader(Ancestry ancestry) {
+    return ByteReader.decode(ancestry.laterHeader().array(), BlockHeader::read);
+  }
+}
