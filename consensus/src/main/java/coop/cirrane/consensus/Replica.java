@@ -175,8 +175,8 @@ public final class Replica {
     getLoop().onPeerDisconnected(peerId);
   }
 
-  /** Reports that a new connection has replaced an open one, which may have lost messages. */
-  public void onConnectionReplaced(String peerId) {
+  /** Reports that a connected peer may have missed messages, and can receive them now. */
+  public void onMessagesLost(String peerId) {
     getLoop().onPeerDisconnected(peerId);
   }
 

@@ -195,7 +195,7 @@ public final class CirraneNode implements AutoCloseable {
     listeners.add(peerHealth);
     transport.registerChannel(PeerHealth.CHANNEL, peerHealth::onFrame);
     transport.setDisconnectListener(this::onPeerDisconnected);
-    transport.setReplacementListener(this::onConnectionReplaced);
+    transport.setLossListener(this::onMessagesLost);
     transport.registerResponseChannel(
         NodeHost.CONSENSUS_CHANNEL,
         new PeerTransport.DecodingHandler<>(Message::read, this::onUnverifiedFrame));
@@ -352,9 +352,9 @@ public final class CirraneNode implements AutoCloseable {
     }
   }
 
-  private void onConnectionReplaced(String peerId) {
+  private void onMessagesLost(String peerId) {
     if (isReplicaStarted) {
-      replica.onConnectionReplaced(peerId);
+      replica.onMessagesLost(peerId);
     }
   }
 

@@ -40,6 +40,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -749,21 +751,27 @@ class DurableClaimTest extends ClusterTest {
     assertProved(OffenseKind.DOUBLE_NOTARIZE);
   }
 
-  /** Once this bug is fixed, expect no forwarding before the window ends. */
   @Test
-  void knownIssueANodeThatTimedOutAloneForwardsItsVoteUntilTheWindowEnds() {
+  void aNodeThatTimedOutAloneBacksOffUntilTheWindowEnds() {
     var _ = commitWithoutOffender();
     advanceSeconds(120);
-    List<SimulatedNode> senders = new ArrayList<>();
+    Set<Long> sendTimesS = new TreeSet<>();
     cluster
         .getNetwork()
         .setFilter(
-            (sender, _, message) -> !(message instanceof Message.Claims) || senders.add(sender));
-    advanceSeconds(20);
-    assertEquals(List.of(cluster.getNode(0)), senders.stream().distinct().toList());
+            (sender, _, message) -> {
+              if (message instanceof Message.Claims && sender.equals(cluster.getNode(0))) {
+                sendTimesS.add(cluster.getEvents().getTimeMs() / 1_000);
+              }
+              return true;
+            });
+    advanceSeconds(700);
+    assertEquals(3, sendTimesS.size(), sendTimesS.toString());
 
     endWindow();
-    advanceSeconds(70);
+    advanceSeconds(12);
+    assertTrue(sendTimesS.size() > 3, "the end of the window must end the backoff");
+    advanceSeconds(58);
     assertNoForwarding();
   }
 
@@ -834,24 +842,26 @@ class DurableClaimTest extends ClusterTest {
 
   /** A full outbound queue drops frames and leaves its connection open. */
   @Test
-  void knownIssueAVoteMissesItsRivalIfOpenConnectionsLoseEveryCopy() {
+  void aVoteReachesItsRivalOnceTheQueuesThatDroppedEveryCopyHaveDrained() {
     SimulatedNode holder = getFollowers().getFirst();
     Message rival = sendAgreeingVote(holder);
     cluster.getNetwork().partition(List.of(holder));
     send(cluster.getHonestNodes().getLast(), rival);
     advanceSeconds(90);
     cluster.getNetwork().heal();
-    assertStillUnproved();
+    assertEquals(List.of(), listOffenseKinds());
 
-    replaceConnections(holder);
+    cluster
+        .getHonestNodes()
+        .forEach(peer -> peer.execute(replica -> replica.onMessagesLost(holder.getId())));
     assertProved(OffenseKind.DOUBLE_NOTARIZE);
   }
 
   private void replaceConnections(SimulatedNode node) {
     for (SimulatedNode peer : cluster.getHonestNodes()) {
       if (!peer.equals(node)) {
-        peer.execute(replica -> replica.onConnectionReplaced(node.getId()));
-        node.execute(replica -> replica.onConnectionReplaced(peer.getId()));
+        peer.execute(replica -> replica.onMessagesLost(node.getId()));
+        node.execute(replica -> replica.onMessagesLost(peer.getId()));
       }
     }
   }

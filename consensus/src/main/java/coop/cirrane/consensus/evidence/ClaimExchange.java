@@ -7,7 +7,6 @@ import coop.cirrane.consensus.evidence.EarlyVotes.EarlyVote;
 import coop.cirrane.consensus.evidence.EquivocationDetector.HeldVote;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
-import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.consensus.safety.CertificateStore;
@@ -608,7 +607,7 @@ public final class ClaimExchange {
     long nowMs = context.getNowMs();
     Map<Integer, List<HeldVote>> dueVotesBySigner =
         detector.listDissentingVotes(certificates).stream()
-            .filter(held -> nowMs - held.forwardedMs >= Tuning.CLAIM_FORWARD_INTERVAL_MS)
+            .filter(held -> held.isForwardDue(nowMs, services.clock))
             .sorted(
                 Comparator.<HeldVote>comparingLong(held -> held.forwardedMs)
                     // An honest node that timed out alone also disagrees with the chain.
@@ -630,7 +629,7 @@ public final class ClaimExchange {
       if (voteCount++ == MAX_FORWARDED_VOTE_COUNT) {
         break;
       }
-      held.forwardedMs = nowMs;
+      held.markForwarded(nowMs, services.clock);
       detector.findVerifiedVote(held.signerIndex, held.statement).ifPresent(claims::add);
     }
     return claims;

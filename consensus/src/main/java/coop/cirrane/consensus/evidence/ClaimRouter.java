@@ -186,7 +186,7 @@ public final class ClaimRouter {
     streamExchanges().forEach(exchange -> exchange.markChangedClaims(executed));
   }
 
-  /** Follows a peer's start or the loss of its connection. */
+  /** Follows a peer's start, or the loss of its connection or of messages to it. */
   public void scheduleResend(String peerId) {
     voteResends.addPeer(getCurrentExchange().context, peerId);
   }

@@ -70,6 +70,11 @@ public final class EquivocationDetector {
     final long retentionStartMs;
     long forwardedMs = ReplicaContext.NEVER_MS;
 
+    /** The time of the {@link RetentionClock} at the last forward. */
+    private long forwardedClockMs = -1;
+
+    private long backoffMs;
+
     /** The forwarding of a rival can have ended, so it is forwarded even if the chain agrees. */
     boolean isLate;
 
@@ -79,6 +84,22 @@ public final class EquivocationDetector {
       this.retentionStartMs = retentionStartMs;
       this.signerIndex = signerIndex;
       this.statement = statement;
+    }
+
+    /**
+     * A stopped {@code clock} never ends the forwarding, as on a node that has timed out alone in
+     * an idle cluster. The interval then doubles with each forward, until the clock runs again.
+     */
+    boolean isForwardDue(long nowMs, RetentionClock clock) {
+      return nowMs - forwardedMs
+          >= (clock.getTimeMs() == forwardedClockMs ? backoffMs : Tuning.CLAIM_FORWARD_INTERVAL_MS);
+    }
+
+    void markForwarded(long nowMs, RetentionClock clock) {
+      backoffMs =
+          clock.getTimeMs() == forwardedClockMs ? 2 * backoffMs : Tuning.CLAIM_FORWARD_INTERVAL_MS;
+      forwardedMs = nowMs;
+      forwardedClockMs = clock.getTimeMs();
     }
   }
 

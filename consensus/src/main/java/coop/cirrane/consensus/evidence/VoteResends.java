@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Sends the forwarded votes to each peer that has started or reconnected. Nobody forwards a rival
- * that agrees with the chain, and such a peer can be its only holder.
+ * Sends the forwarded votes to each peer that has started or missed messages. Nobody forwards a
+ * rival that agrees with the chain, and such a peer can be its only holder.
  */
 final class VoteResends {
   /** Per maintenance run. The messages for the last peer may exceed it. */

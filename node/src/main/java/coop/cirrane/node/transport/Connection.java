@@ -234,6 +234,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
       channel.writeAndFlush(chunk, channel.voidPromise());
     }
     isWriting = false;
+    if (queue.takeDropReport()) {
+      transport.onDroppedFrames(requireNonNull(peer));
+    }
   }
 
   @Override

@@ -37,6 +37,7 @@ final class OutboundQueue {
   private @Nullable Frame partialFrame;
 
   private int writtenLength;
+  private boolean hasUnreportedDrop;
 
   OutboundQueue(Totals totals) {
     this.totals = totals;
@@ -111,6 +112,14 @@ final class OutboundQueue {
   private void dropOldest() {
     release(removeOldest());
     totals.droppedFrameCount.increment();
+    hasUnreportedDrop = true;
+  }
+
+  /** Returns true once for the frames that were dropped, when all remaining ones are written. */
+  boolean takeDropReport() {
+    boolean isDue = hasUnreportedDrop && getByteCount() == 0;
+    hasUnreportedDrop &= !isDue;
+    return isDue;
   }
 
   private Frame removeOldest() {

@@ -106,7 +106,7 @@ public final class PeerTransport implements AutoCloseable {
   private final Map<Integer, Handler> responseHandlers = new ConcurrentHashMap<>();
   private final List<Peer> unflushedPeers = new ArrayList<>();
   private volatile Consumer<String> disconnectListener = _ -> {};
-  private volatile Consumer<String> replacementListener = _ -> {};
+  private volatile Consumer<String> lossListener = _ -> {};
   private volatile Consumer<String> keyChangeListener = _ -> {};
   private final RateLimiter logLimiter = RateLimiter.create(5);
 
@@ -347,13 +347,21 @@ public final class PeerTransport implements AutoCloseable {
     peer.attach(connection);
     peer.updateReadInterest();
     if (wasConnected && connection.equals(peer.connection)) {
-      replacementListener.accept(peer.id);
+      lossListener.accept(peer.id);
     }
   }
 
-  /** Like {@link #setDisconnectListener}, for an open connection that a newer one replaces. */
-  public void setReplacementListener(Consumer<String> listener) {
-    replacementListener = listener;
+  /** A separate task, because the queue can drain in the middle of the listener's own send. */
+  void onDroppedFrames(Peer peer) {
+    thread.execute(() -> lossListener.accept(peer.id));
+  }
+
+  /**
+   * Like {@link #setDisconnectListener}, for a connected peer that may have missed frames: a newer
+   * connection has replaced its open one, or its queue has dropped frames and then drained.
+   */
+  public void setLossListener(Consumer<String> listener) {
+    lossListener = listener;
   }
 
   /**

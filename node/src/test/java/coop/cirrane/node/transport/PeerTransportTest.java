@@ -282,6 +282,34 @@ class PeerTransportTest {
   }
 
   @Test
+  void reportsDroppedFramesOnceTheirQueueHasDrained() throws IOException {
+    List<Endpoint> pair = startPair();
+    Endpoint paused = pair.get(0);
+    Endpoint sender = pair.get(1);
+    Endpoint healthy = fixture.start(2);
+    AtomicInteger reportCount = new AtomicInteger();
+    CountDownLatch resume = new CountDownLatch(1);
+    paused.thread.execute(() -> Uninterruptibles.awaitUninterruptibly(resume));
+    try {
+      byte[] block = new byte[200_000];
+      sender.run(
+          () -> {
+            sender.transport.setLossListener(
+                peerId -> reportCount.addAndGet(peerId.equals("n0") ? 1 : 0));
+            IntStream.range(0, 1_000).forEach(_ -> sender.send("n0", block));
+          });
+      sender.exchange("n2", healthy);
+      assertEquals(0, reportCount.get());
+    } finally {
+      resume.countDown();
+    }
+    TestSupport.waitUntil("the report", () -> reportCount.get() > 0);
+    sender.exchange("n0", paused);
+    sender.run(() -> {});
+    assertEquals(1, reportCount.get());
+  }
+
+  @Test
   void totalOutboundMemoryIsBounded() throws IOException {
     Endpoint sender = fixture.start(0);
     byte[] block = new byte[1 << 20];

@@ -116,7 +116,7 @@ class ReconnectionTest {
   @Test
   void reportsTheReplacementOfAConnectionThatOnlyThePeerHasClosed() throws IOException {
     List<String> peerIds = new CopyOnWriteArrayList<>();
-    endpoints.get(acceptorIndex).transport.setReplacementListener(peerIds::add);
+    endpoints.get(acceptorIndex).transport.setLossListener(peerIds::add);
     TcpProxy proxy = connectThroughProxy();
     assertEquals(List.of(), peerIds);
     setPeerAddress(dialerIndex, fixture.nodes.get(acceptorIndex).address());
