@@ -163,7 +163,8 @@ final class NodeKeysCommand implements Callable<Integer> {
             nodeTlsKeyHash,
             DATA_DIRECTORY,
             Path.of(NodeConfig.TLS_KEY_FILE_NAME),
-            Path.of(NodeConfig.SIGNING_KEY_FILE_NAME));
+            Path.of(NodeConfig.SIGNING_KEY_FILE_NAME),
+            null);
     TlsKey tlsKey = TlsKey.generate();
     keys.write(configFile.resolveSibling(config.signingKeyFile()));
     tlsKey.write(configFile.resolveSibling(config.tlsKeyFile()));

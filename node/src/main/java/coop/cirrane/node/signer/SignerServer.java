@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.io.Closeables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.signing.SigningResult;
 import coop.cirrane.core.codec.DecodingException;
@@ -58,11 +59,12 @@ public final class SignerServer implements AutoCloseable {
           SignerChannel.createContext(TlsKey.read(config.tlsKeyFile()), config.nodeTlsKeyHash());
       DataDirectory directory = resources.add(DataDirectory.lock(config.dataDirectory()));
       ledgerIdFile = directory.getLedgerIdFile();
-      ledgerId = readLedgerId(ledgerIdFile);
       signer =
           resources.add(
               new LocalSigner(
                   SigningKeys.read(config.signingKeyFile()), directory.getJournalFile()));
+      ledgerId = readLedgerId(ledgerIdFile);
+      checkLedgerId(config);
       listener = resources.add(new ServerSocket());
       listener.setReuseAddress(true);
       listener.bind(Addresses.resolve(config.listenAddress()));
@@ -84,6 +86,33 @@ public final class SignerServer implements AutoCloseable {
         Files.readString(file, StandardCharsets.ISO_8859_1).lines().findFirst().orElse("");
     checkArgument(line.matches("[0-9a-f]{64}"), "%s must start with a ledger ID", file);
     return Optional.of(Digest.fromHex(line));
+  }
+
+  /** Only the operator knows the ledger of a journal that a release before 0.3.0 has used. */
+  private void checkLedgerId(SignerConfig config) throws IOException {
+    Digest configuredId = config.ledgerId();
+    if (ledgerId.isPresent()) {
+      checkArgument(
+          configuredId == null || configuredId.equals(ledgerId.get()),
+          "ledger_id is %s, but %s names ledger %s",
+          configuredId,
+          ledgerIdFile,
+          ledgerId.get());
+    } else if (configuredId != null) {
+      storeLedgerId(configuredId);
+    } else {
+      checkArgument(
+          JournalRecord.NEW_JOURNAL.containsAll(signer.getRecords()),
+          "the journal in %s has been used, and names no ledger; set ledger_id in %s to the ID of the ledger for which it has signed",
+          config.dataDirectory(),
+          SignerConfig.FILE_NAME);
+    }
+  }
+
+  private void storeLedgerId(Digest newLedgerId) throws IOException {
+    DurableFiles.replace(
+        ledgerIdFile, (newLedgerId.toHex() + "\n").getBytes(StandardCharsets.US_ASCII));
+    ledgerId = Optional.of(newLedgerId);
   }
 
   public int getPort() {
@@ -149,9 +178,7 @@ public final class SignerServer implements AutoCloseable {
       throws IOException {
     checkActive(channel);
     if (ledgerId.isEmpty()) {
-      DurableFiles.replace(
-          ledgerIdFile, (nodeLedgerId.toHex() + "\n").getBytes(StandardCharsets.US_ASCII));
-      ledgerId = Optional.of(nodeLedgerId);
+      storeLedgerId(nodeLedgerId);
     } else if (!ledgerId.get().equals(nodeLedgerId)) {
       throw new IOException(
           "the node has ledger ID %s, but %s names another ledger"

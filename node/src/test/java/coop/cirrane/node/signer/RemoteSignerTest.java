@@ -1,6 +1,5 @@
 package coop.cirrane.node.signer;
 
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertIterableEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -35,7 +34,6 @@ import java.util.Random;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -170,8 +168,7 @@ class RemoteSignerTest {
 
   /** A signer's directory of 0.2.0 has a journal and no ledger ID. */
   @Test
-  @Tag("known-issue")
-  void knownIssueAJournalWithoutALedgerIdServesAnotherLedger() throws IOException {
+  void aUsedJournalWithoutALedgerIdRequiresAConfiguredOne() throws IOException {
     RemoteSigner signer = fixture.connect();
     assertTrue(sign(signer, 1).bls().isPresent());
     signer.close();
@@ -179,13 +176,26 @@ class RemoteSignerTest {
     try (var dataDirectory = DataDirectory.lock(fixture.getJournalFile().resolveSibling("."))) {
       Files.delete(dataDirectory.getLedgerIdFile());
     }
-    fixture.startServer();
+    String message =
+        assertThrows(IllegalArgumentException.class, fixture::startServer).getMessage();
+    assertTrue(message.contains("set ledger_id"), message);
 
-    fixture.ledgerId = new Digest(3, 3, 3, 3);
-    RemoteSigner other =
-        assertDoesNotThrow(
-            () -> fixture.connect(), "fixed: expect the refusal, and rename this test");
-    assertEquals(2, other.getRecords().size());
+    Digest ledgerId = fixture.ledgerId;
+    Digest otherId = new Digest(3, 3, 3, 3);
+    server = fixture.startServer(ledgerId);
+    fixture.ledgerId = otherId;
+    message = assertThrows(IllegalArgumentException.class, fixture::connect).getMessage();
+    assertTrue(message.contains("another ledger"), message);
+    fixture.ledgerId = ledgerId;
+    try (RemoteSigner upgraded = fixture.connect()) {
+      assertEquals(2, upgraded.getRecords().size());
+    }
+    server.close();
+
+    message =
+        assertThrows(IllegalArgumentException.class, () -> fixture.startServer(otherId))
+            .getMessage();
+    assertTrue(message.contains("names ledger " + ledgerId), message);
   }
 
   @Test
@@ -282,7 +292,7 @@ class RemoteSignerTest {
   void aNodeConnectsToASignerThatHoldsAsManyFullSheetsAsTheQuotasAllow() throws IOException {
     server.close();
     List<JournalRecord> records = LargeJournalTest.writeFullSheets(fixture.getJournalFile(), 1);
-    fixture.startServer();
+    fixture.startServer(fixture.ledgerId);
 
     Duration timeout = Duration.ofMinutes(2);
     RemoteSigner signer =

@@ -30,7 +30,8 @@ final class SignerFixture {
             nodeKey.computeKeyHash(),
             directory.resolve("data"),
             directory.resolve("tls.key"),
-            directory.resolve("signing.key"));
+            directory.resolve("signing.key"),
+            null);
     TlsKey signerKey = TlsKey.generate();
     signerKey.write(config.tlsKeyFile());
     SigningKeys.generate().write(config.signingKeyFile());
@@ -40,6 +41,10 @@ final class SignerFixture {
 
   SignerServer startServer() throws IOException {
     return resources.add(new SignerServer(config));
+  }
+
+  SignerServer startServer(Digest configuredLedgerId) throws IOException {
+    return resources.add(new SignerServer(config.withLedgerId(configuredLedgerId)));
   }
 
   RemoteSigner connect() throws IOException {
