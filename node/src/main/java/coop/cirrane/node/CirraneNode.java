@@ -202,7 +202,7 @@ public final class CirraneNode implements AutoCloseable {
     transport.setKeyChangeListener(this::onPeerKeyChanged);
     SigningHistory history = new SigningHistory(journalRecords);
     policy.restoreJournalBatches(history);
-    new PeerBootstrap(config, storage, transport, replicaThread)
+    new PeerBootstrap(config, scheme, storage, transport, replicaThread)
         .start(
             history.isUsable(),
             () ->

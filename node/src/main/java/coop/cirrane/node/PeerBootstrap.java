@@ -1,11 +1,13 @@
 package coop.cirrane.node;
 
+import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.node.config.Addresses;
 import coop.cirrane.node.config.NodeConfig;
 import coop.cirrane.node.runtime.ReplicaThread;
 import coop.cirrane.node.runtime.Resources;
 import coop.cirrane.node.storage.LedgerStorage;
 import coop.cirrane.node.sync.LedgerSync;
+import coop.cirrane.node.sync.TrustedHead;
 import coop.cirrane.node.transport.PeerTransport;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -15,6 +17,7 @@ import java.util.function.Consumer;
 /** The part of a node's start that needs its peers, and precedes the replica's start. */
 record PeerBootstrap(
     NodeConfig config,
+    SignatureScheme scheme,
     LedgerStorage storage,
     PeerTransport transport,
     ReplicaThread replicaThread) {
@@ -30,6 +33,10 @@ record PeerBootstrap(
       Consumer<Throwable> onFailure)
       throws IOException {
     List<String> bootstrapPeerIds = config.toReplicaConfig().bootstrapPeerIds();
+    TrustedHead trusted =
+        config.trustedHeadFile() == null
+            ? TrustedHead.GENESIS
+            : TrustedHead.read(config.trustedHeadFile(), scheme, storage.getLedger());
     LedgerSync sync =
         services.add(
             new LedgerSync(
@@ -44,10 +51,11 @@ record PeerBootstrap(
     sync.registerChannel(transport);
     replicaThread.execute(this::connectPeers);
     transport.listen(Addresses.resolve(config.peerListenAddress()));
-    if (sync.fetchCheckpointAtStart(
-        !hasUsableJournal || !bootstrapPeerIds.isEmpty(),
-        transport::hasOpenSocket,
-        beforeCheckpoint)) {
+    if (sync.fetchTrustedCheckpoint(trusted, beforeCheckpoint)
+        || sync.fetchCheckpointAtStart(
+            !hasUsableJournal || !bootstrapPeerIds.isEmpty(),
+            transport::hasOpenSocket,
+            beforeCheckpoint)) {
       replicaThread.execute(this::connectPeers);
     }
     sync.startBackfill(storage.getStore()::backfill, meterRegistry, onFailure);

@@ -120,10 +120,13 @@ class DeepForkTest extends ClusterTest {
     assertEquals(rival.hash(), reported.second().certificate().blockHash());
   }
 
-  /** Expected failure: the restored node should not halt. In the control, it catches up first. */
+  /**
+   * Without a trusted head, the restored node cannot know that the keys are retired. With one, its
+   * replica starts after their epoch, as in the control.
+   */
   @ParameterizedTest(name = "isInOldEpoch={0}")
   @CsvSource({"false", "true"})
-  void knownIssueRetiredKeysHaltANodeThatIsStillInTheirEpoch(boolean isInOldEpoch) {
+  void retiredKeysHaltANodeOnlyWhileItIsInTheirEpoch(boolean isInOldEpoch) {
     start(createOptions(1, 4).setBehavior(0, SCRIPTED));
     SimulatedNode node = cluster.getNode(3);
     submitProposals(node, 3);

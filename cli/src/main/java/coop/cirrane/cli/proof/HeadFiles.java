@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.core.block.EpochTransition;
+import coop.cirrane.core.json.HeadDocuments;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.receipt.EpochChain;
 import java.io.IOException;
@@ -28,34 +29,10 @@ public final class HeadFiles {
   public static EpochChain read(Path file) throws IOException {
     JsonNode document = ProofFiles.readTree(file);
     try {
-      return parse(document);
+      return HeadDocuments.parse(document);
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
     }
-  }
-
-  static EpochChain parse(JsonNode document) {
-    checkArgument(document.isObject(), "a head must be a JSON object");
-    // A reader of the file may compare these fields, and not the nested ones, with the minutes.
-    document
-        .path("head")
-        .forEachEntry(
-            (name, value) ->
-                checkArgument(
-                    !document.has(name) || document.get(name).equals(value),
-                    "%s differs from head.%s",
-                    name,
-                    name));
-    ObjectNode chain = Json.MAPPER.createObjectNode();
-    chain.set(
-        "head",
-        document.has("head")
-            ? document.get("head")
-            : document.<ObjectNode>deepCopy().without("transitions"));
-    chain.set(
-        "transitions",
-        document.has("transitions") ? document.get("transitions") : chain.arrayNode());
-    return Json.parse(Json.toBytes(chain), EpochChain.class);
   }
 
   /** Reads the transitions of any kind of proof. */

@@ -27,6 +27,7 @@ import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.json.HeadDocuments;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.receipt.ConsistencyProof;
 import coop.cirrane.core.receipt.EpochChain;
@@ -338,7 +339,7 @@ public final class VerifyCommand implements Callable<Integer> {
   /** Parses a head file, an epoch chain or a response of /v1/head. */
   private static EpochChain parseChain(JsonNode document) {
     if (!document.has("head")) {
-      return parseProof(document, HeadFiles::parse);
+      return parseProof(document, HeadDocuments::parse);
     }
     List<String> summaryNames = List.of("ledger_size", "ledger_root", "epoch");
     for (String name : summaryNames) {

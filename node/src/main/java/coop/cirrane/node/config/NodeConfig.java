@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param bootstrapPeers addresses to fetch the chain from when the known nodes are not reachable
  * @param guestTlsKeyHashes keys outside the snapshot that may fetch the chain from this node
  * @param retentionDays how long blocks are kept; null to keep all
+ * @param trustedHeadFile a head before whose epoch the node does not run; null to trust the genesis
  */
 public record NodeConfig(
     String nodeId,
@@ -37,7 +38,8 @@ public record NodeConfig(
     PolicyConfig policy,
     // Releases up to 0.2.0 had this setting.
     @JsonIgnoreProperties("vote_routing") ReplicaConfig replica,
-    @Nullable Integer retentionDays) {
+    @Nullable Integer retentionDays,
+    @Nullable Path trustedHeadFile) {
   public static final String FILE_NAME = "node.json";
   public static final String TLS_KEY_FILE_NAME = "tls.key";
   public static final String SIGNING_KEY_FILE_NAME = "signing.key";
@@ -97,6 +99,7 @@ public record NodeConfig(
         ApiConfig.createDefault(apiListenAddress),
         PolicyConfig.NONE,
         ReplicaConfig.DEFAULT,
+        null,
         null);
   }
 
@@ -133,7 +136,8 @@ public record NodeConfig(
         api,
         policy,
         replica,
-        retentionDays);
+        retentionDays,
+        trustedHeadFile);
   }
 
   public NodeConfig withSigner(RemoteSignerConfig newSigner) {
@@ -150,7 +154,8 @@ public record NodeConfig(
         api,
         policy,
         replica,
-        retentionDays);
+        retentionDays,
+        trustedHeadFile);
   }
 
   public NodeConfig withBootstrapPeers(List<String> addresses) {
@@ -167,7 +172,8 @@ public record NodeConfig(
         api,
         policy,
         replica,
-        retentionDays);
+        retentionDays,
+        trustedHeadFile);
   }
 
   public NodeConfig withPolicy(PolicyConfig newPolicy) {
@@ -184,6 +190,7 @@ public record NodeConfig(
         api,
         newPolicy,
         replica,
-        retentionDays);
+        retentionDays,
+        trustedHeadFile);
   }
 }

@@ -31,7 +31,11 @@ import org.slf4j.LoggerFactory;
 
 /** Finds out whether the node is far behind, and if so imports a peer's checkpoint. */
 record CheckpointFetcher(
-    StateMachine ledger, SyncClient client, PeerChooser peers, long maxReplayCost) {
+    StateMachine ledger,
+    SyncClient client,
+    PeerChooser peers,
+    long maxReplayCost,
+    TrustedHead trusted) {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointFetcher.class);
   private static final int PEERS_PER_ROUND = 6;
   private static final int MAX_ROUND_COUNT = 6;
@@ -77,7 +81,7 @@ record CheckpointFetcher(
       }
       askedPeerIds.stream().filter(peerId -> !peerIds.contains(peerId)).forEach(failedPeerIds::add);
     }
-    LOG.warn("no peer delivered a checkpoint; catching up block by block");
+    LOG.warn("no peer delivered a checkpoint");
     return false;
   }
 
@@ -191,8 +195,11 @@ record CheckpointFetcher(
     PeerCheckpointSource source = new PeerCheckpointSource(client, offer.peerId, height, peerIds);
     long startTimeNs = System.nanoTime();
     try {
+      if (offer.offer.head().header().epoch() < trusted.getEpochNumber()) {
+        throw new CheckpointException("it is before the trusted epoch " + trusted.getEpochNumber());
+      }
       checkExtendsLocalLedger(offer);
-      CheckpointImport.importCheckpoint(ledger, offer.offer, source);
+      CheckpointImport.importCheckpoint(ledger, offer.offer, trusted.overrideTransitions(source));
     } catch (CheckpointException e) {
       LOG.warn("bypassing peer {} and its checkpoint: {}", offer.peerId, e.getMessage());
       peerIds.remove(offer.peerId);

@@ -1,5 +1,7 @@
 package coop.cirrane.node.sync;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -23,11 +25,15 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Fetches and serves checkpoints, and backfills history. See docs/internals/fast-sync.md. */
 public final class LedgerSync implements AutoCloseable {
   /** The peer transport's channel for {@link #onFrame}. */
   public static final int CHANNEL = 1;
+
+  private static final Logger LOG = LoggerFactory.getLogger(LedgerSync.class);
 
   /** A node whose last block is younger starts without asking its peers. */
   private static final Duration RECENT_STATE_AGE = Duration.ofSeconds(20);
@@ -126,6 +132,26 @@ public final class LedgerSync implements AutoCloseable {
             beforeImport);
   }
 
+  /**
+   * Like {@link #fetchCheckpointAtStart}, for a ledger that is before the epoch of {@code trusted}.
+   * Catch-up would trust retired keys there, so this blocks until a peer delivers a checkpoint.
+   */
+  public boolean fetchTrustedCheckpoint(TrustedHead trusted, Runnable beforeImport) {
+    if (ledger.getFinalizedState().epoch().number() >= trusted.getEpochNumber()) {
+      return false;
+    }
+    var fetcher = new CheckpointFetcher(ledger, client, peers, Long.MIN_VALUE, trusted);
+    while (!fetcher.fetchIfBehind(JOINING_PROBE_TIMEOUT, () -> false, beforeImport)) {
+      LOG.warn(
+          "this node waits for a checkpoint of epoch {} or later, which trusted_head_file requires",
+          trusted.getEpochNumber());
+      checkState(
+          !Uninterruptibles.awaitUninterruptibly(stopSignal, PROBE_TIMEOUT),
+          "the node has stopped before the epoch of its trusted head");
+    }
+    return true;
+  }
+
   @VisibleForTesting
   boolean fetchCheckpointIfBehind(Duration probeTimeout) {
     return fetchCheckpointIfBehind(probeTimeout, () -> false, () -> {});
@@ -133,7 +159,7 @@ public final class LedgerSync implements AutoCloseable {
 
   boolean fetchCheckpointIfBehind(
       Duration probeTimeout, BooleanSupplier isAnswerExpected, Runnable beforeImport) {
-    return new CheckpointFetcher(ledger, client, peers, settings.maxReplayCost)
+    return new CheckpointFetcher(ledger, client, peers, settings.maxReplayCost, TrustedHead.GENESIS)
         .fetchIfBehind(probeTimeout, isAnswerExpected, beforeImport);
   }
 

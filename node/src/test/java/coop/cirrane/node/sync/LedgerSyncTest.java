@@ -3,6 +3,7 @@ package coop.cirrane.node.sync;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Iterables;
@@ -17,7 +18,10 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.NodeInfo;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.json.Json;
 import coop.cirrane.core.merkle.MerkleTree;
+import coop.cirrane.core.receipt.EpochChain;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.core.receipt.VerifiedReceipt;
 import coop.cirrane.ledger.InMemoryLedgerStore;
@@ -44,19 +48,24 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A node on real storage syncs from three peers in this process, whose responses a test can alter.
@@ -238,6 +247,71 @@ class LedgerSyncTest {
             () -> false,
             () -> heights.add(storage.getLedger().getFinalizedState().height())));
     assertEquals(0, heights.getLast());
+  }
+
+  private static void changeWeight(TestChain target, int weight) {
+    target.approveProposals(
+        target.createProposal(ProposalType.WEIGHT_CHANGE, OWN_ID, Integer.toString(weight)));
+    assertTrue(target.commitEmptyBlock().block().header().closesEpoch());
+    target.openBatch(target.createProposal(ProposalType.DISPATCH_RULE, "key", "1"));
+  }
+
+  private TrustedHead readTrustedHead(TestChain source) throws IOException {
+    Head head = source.ledger().findLatestHead().orElseThrow();
+    Path file = directory.resolve("head.json");
+    Json.writeFile(
+        file,
+        new EpochChain(
+            head,
+            LongStream.range(0, head.header().epoch())
+                .mapToObj(number -> source.store().findTransition(number).orElseThrow())
+                .toList()));
+    return TrustedHead.read(file, inputs.network().scheme(), storage.getLedger());
+  }
+
+  /** The retired keys sign a longer chain, which stays in epoch 0 or has epochs of its own. */
+  @ParameterizedTest(name = "forgedEpochCount={0}")
+  @ValueSource(ints = {0, 1, 3})
+  void aNodeBeforeItsTrustedEpochWaitsForATrueCheckpoint(int forgedEpochCount) throws Exception {
+    changeWeight(chain, 50);
+    var forgedStore = new InMemoryLedgerStore();
+    TestChain forged = new TestChain(inputs.network(), forgedStore);
+    IntStream.range(0, forgedEpochCount).forEach(index -> changeWeight(forged, 60 + index));
+    IntStream.range(0, 50).forEach(_ -> forged.commitEmptyBlock());
+    Semaphore forgedOffers = new Semaphore(0);
+    for (String peerId : PEER_IDS) {
+      startPeer(
+          peerId,
+          forgedStore,
+          body -> {
+            forgedOffers.release(body instanceof SyncMessage.Offer ? 1 : 0);
+            return Optional.of(body);
+          });
+    }
+    restartNode();
+    TrustedHead trusted = readTrustedHead(chain);
+    var fetch = CompletableFuture.supplyAsync(() -> sync.fetchTrustedCheckpoint(trusted, () -> {}));
+    TestSupport.waitUntil("the forged offers", () -> forgedOffers.availablePermits() >= 3);
+    startHonestPeers();
+
+    assertTrue(fetch.join());
+    assertEquals(chain.getState().blockHash(), storage.getLedger().getFinalizedState().blockHash());
+    restartNode();
+    assertFalse(sync.fetchTrustedCheckpoint(readTrustedHead(chain), () -> {}));
+  }
+
+  @ParameterizedTest(name = "trustedEpochNumber={0}")
+  @ValueSource(ints = {1, 2})
+  void refusesATrustedHeadOfAnotherBranch(int trustedEpochNumber) throws Exception {
+    changeWeight(chain, 50);
+    restartNode();
+    followChain();
+    TestChain other = new TestChain(inputs.network());
+    IntStream.range(0, trustedEpochNumber).forEach(index -> changeWeight(other, 60 + index));
+
+    String message =
+        assertThrows(IllegalArgumentException.class, () -> readTrustedHead(other)).getMessage();
+    assertTrue(message.contains("another ledger or branch than this node's epoch 1"), message);
   }
 
   /** The rival chain stands for blocks that the retired keys of epoch 0 have signed. */
