@@ -1,15 +1,22 @@
 package coop.cirrane.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the launcher script over a jar whose manifest names this test's class path. */
 class LauncherTest {
@@ -17,8 +24,8 @@ class LauncherTest {
 
   @TempDir private Path directory;
 
-  @Test
-  void exitCodeOneIsOnlyEverAVerdict() throws Exception {
+  @BeforeEach
+  void installLauncher() throws IOException {
     Files.createDirectories(directory.resolve("bin"));
     Files.createDirectories(directory.resolve("lib"));
     Files.copy(ROOT.resolve("packaging/launcher"), directory.resolve("bin/cirrane"));
@@ -34,7 +41,61 @@ class LauncherTest {
                 .collect(Collectors.joining(" ")));
     new JarOutputStream(Files.newOutputStream(directory.resolve("lib/cirrane.jar")), manifest)
         .close();
+  }
 
+  /** A script stands for the JVM, since a class path of directories cannot be cached. */
+  @ParameterizedTest
+  @CsvSource({
+    "verify, verify-*.aot",
+    "head, network-*.aot",
+    "node, node-*.aot",
+    "node, node-*.aot.classes"
+  })
+  void replacesADamagedCacheBeforeItsUse(String command, String damagedGlob) throws Exception {
+    Path javaHome = Files.createDirectories(directory.resolve("jdk/bin")).getParent();
+    Files.copy(Path.of(System.getProperty("java.home"), "release"), javaHome.resolve("release"));
+    for (String tool : List.of("java", "javac")) {
+      Path script =
+          Files.writeString(
+              javaHome.resolve("bin").resolve(tool),
+              """
+              #!/usr/bin/env bash
+              for argument; do
+                case $argument in
+                  -XX:AOTCacheOutput=*)
+                    echo intact >"${argument#*=}"
+                    echo "AOTCache creation is complete: ${argument#*=}" ;;
+                  -XX:AOTCache=* | -Dcirrane.trainedClasses=*) echo "read $(<"${argument#*=}")" ;;
+                  *.classes) echo intact >"$argument" ;;
+                esac
+              done
+              """);
+      assertTrue(script.toFile().setExecutable(true));
+    }
+    ProcessBuilder builder =
+        new ProcessBuilder("bash", directory.resolve("bin/cirrane").toString(), command)
+            .redirectErrorStream(true);
+    builder.environment().put("JAVA_HOME", javaHome.toString());
+    builder.environment().put("CIRRANE_CACHE_DIR", directory.resolve("cache").toString());
+    assertTrue(readOutput(builder).contains("creating the startup cache"));
+    String expected = readOutput(builder);
+    assertTrue(expected.matches("(read intact\n)+"), expected);
+
+    try (var files = Files.newDirectoryStream(directory.resolve("cache"), damagedGlob)) {
+      Files.writeString(files.iterator().next(), "broken\n");
+    }
+
+    String output = readOutput(builder);
+    assertTrue(output.contains("creating the startup cache") && output.endsWith(expected), output);
+    assertEquals(expected, readOutput(builder));
+  }
+
+  private static String readOutput(ProcessBuilder builder) throws IOException {
+    return new String(builder.start().getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+  }
+
+  @Test
+  void exitCodeOneIsOnlyEverAVerdict() throws Exception {
     String bundledLibraries = "-Dcom.amazon.corretto.crypto.provider.useExternalLib=false";
     assertEquals(0, runVerify("valid/receipt-unanimous.json", bundledLibraries, "-XX:+UseG1GC"));
     assertEquals(
