@@ -1,19 +1,15 @@
 package coop.cirrane.cli.policy;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import coop.cirrane.cli.ExitCode;
+import com.google.common.collect.Comparators;
+import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.Output;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.json.Json;
 import coop.cirrane.node.policy.BallotRoutes;
-import coop.cirrane.node.policy.ManualVoting.Result;
 import coop.cirrane.node.policy.rules.Action;
 import java.io.IOException;
-import java.util.LinkedHashSet;
+import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,10 +18,13 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "vote",
     description =
-        "Cast one vote on proposals at every given node. A vote cannot be changed. After the outcome and until the deadline, it is recorded as late.",
+        "Cast one vote on proposals at every given node, and wait until the ledger holds it. A vote cannot be changed. After the outcome and until the deadline, it is recorded as late.",
     footer =
-        "%nExits with 1 if a node refuses the vote, or no node accepts it. It is safe to repeat.")
+        "%nExits with 0 only if the ledger holds this choice of every given node. It is safe to repeat.")
 final class BallotsVoteCommand implements Callable<Integer> {
+  private static final Duration INITIAL_POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration MAX_POLL_INTERVAL = Duration.ofSeconds(1);
+
   @Mixin private Output output;
   @Mixin private OperatorOptions operator;
 
@@ -40,38 +39,39 @@ final class BallotsVoteCommand implements Callable<Integer> {
   private List<String> proposalIds;
 
   @Override
-  public Integer call() throws IOException {
-    ObjectNode body =
-        Output.createObject().put("vote", Action.parse("VOTE", vote, Action.ABSTAIN).toString());
-    Set<String> unacceptedIds = new LinkedHashSet<>();
-    proposalIds.forEach(id -> unacceptedIds.add(Digest.parseHex("PROPOSAL_ID", id).toHex()));
-    unacceptedIds.forEach(body.putArray("proposal_ids")::add);
-    OperatorOptions.Responses responses = operator.callAllNodes(BallotRoutes.PATH, body);
-
-    ObjectNode result = responses.createResult();
-    ArrayNode rows = result.putArray("results");
-    boolean isRefused = false;
-    boolean isUnavailable = false;
-    for (JsonNode answer : responses.answers()) {
-      for (JsonNode item : answer.path("results")) {
-        rows.addObject().put("node_id", answer.path("node_id").asText()).setAll((ObjectNode) item);
-        String nodeResult = item.path("result").asText();
-        if (nodeResult.equals(Json.toName(Result.ACCEPTED))
-            || nodeResult.equals(Json.toName(Result.LATE))) {
-          unacceptedIds.remove(item.path("proposal_id").asText());
-        } else if (nodeResult.equals(Json.toName(Result.UNAVAILABLE))) {
-          isUnavailable = true;
-        } else {
-          // The ballot of the member's first node can decide the proposal before the others vote.
-          isRefused |= !nodeResult.equals(Json.toName(Result.DECIDED));
-        }
+  public Integer call() throws IOException, InterruptedException {
+    String choice = Action.parse("VOTE", vote, Action.ABSTAIN).toString();
+    List<String> ids =
+        proposalIds.stream()
+            .map(id -> Digest.parseHex("PROPOSAL_ID", id).toHex())
+            .distinct()
+            .toList();
+    VoteResults results = new VoteResults(choice);
+    OperatorOptions.Responses responses;
+    try (ClientSession session = operator.openSession()) {
+      responses = sendVotes(session, choice, ids, results);
+      // A repeat reads the recorded choice, and stores the vote again if the node has lost it.
+      for (Duration interval = INITIAL_POLL_INTERVAL;
+          responses.errors().isEmpty()
+              && !results.listPendingIds().isEmpty()
+              && session.getRemainingTime().compareTo(interval.multipliedBy(2)) > 0;
+          interval = Comparators.min(interval.multipliedBy(2), MAX_POLL_INTERVAL)) {
+        Thread.sleep(interval);
+        responses = sendVotes(session, choice, results.listPendingIds(), results);
       }
     }
-    output.printResult(result);
-    if (isUnavailable) {
-      return responses.getExitCode(ExitCode.UNAVAILABLE);
-    }
-    return responses.getExitCode(
-        isRefused || !unacceptedIds.isEmpty() ? ExitCode.NEGATIVE_RESULT : ExitCode.SUCCESS);
+    ObjectNode report = responses.createResult();
+    report.putArray("results").addAll(results.listRows());
+    results.listProblems().forEach(problem -> output.printProgress("cirrane: " + problem));
+    output.printResult(report);
+    return responses.getExitCode(results.getExitCode());
+  }
+
+  private OperatorOptions.Responses sendVotes(
+      ClientSession session, String choice, List<String> ids, VoteResults results) {
+    ObjectNode body = Output.createObject().put("vote", choice);
+    ids.forEach(body.putArray("proposal_ids")::add);
+    return operator.callAllNodes(
+        session, BallotRoutes.PATH, body, answer -> results.addAnswer(answer, ids));
   }
 }

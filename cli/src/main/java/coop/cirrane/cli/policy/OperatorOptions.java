@@ -41,6 +41,8 @@ public final class OperatorOptions {
           "The operator token of each node, in the order of --node, or one token for all of them.")
   private List<Path> tokenFiles;
 
+  private final List<String> tokens = new ArrayList<>();
+
   /** The answers and the errors, each in the order of the nodes. */
   public record Responses(List<JsonNode> answers, Map<URI, ApiError> errors) {
     /** Returns a result object that lists the nodes that failed, if any did. */
@@ -81,6 +83,13 @@ public final class OperatorOptions {
   /** An {@link IllegalArgumentException} of {@code verifyAnswer} becomes that node's error. */
   Responses callAllNodes(String target, @Nullable JsonNode body, Consumer<JsonNode> verifyAnswer)
       throws IOException {
+    try (ClientSession session = openSession()) {
+      return callAllNodes(session, target, body, verifyAnswer);
+    }
+  }
+
+  /** Reads the tokens. The calls of one session share its timeout. */
+  ClientSession openSession() throws IOException {
     List<URI> nodeUrls = connection.getNodeUrls();
     nodeUrls.forEach(
         url -> Urls.checkConfidential("--node receives the operator token, so it", url));
@@ -89,42 +98,50 @@ public final class OperatorOptions {
         "expected one --token-file or one for each of the %s nodes, got %s",
         nodeUrls.size(),
         tokenFiles.size());
-    List<String> tokens = new ArrayList<>();
+    tokens.clear();
     for (Path file : tokenFiles) {
       String token = SecretFiles.read(file).strip();
       checkArgument(
           token.matches("\\p{Graph}+"), "%s must hold an operator token on one line", file);
       tokens.add(token);
     }
-    try (ClientSession session = new ClientSession(connection)) {
-      List<CirraneClient> clients = nodeUrls.stream().map(session::createClient).toList();
-      List<CompletableFuture<JsonNode>> calls = new ArrayList<>();
-      for (int index = 0; index < clients.size(); index++) {
-        calls.add(
-            clients
-                .get(index)
-                .callOperatorRoute(
-                    target, body, tokens.get(index % tokens.size()), session.getRemainingTime()));
-      }
-      var responses = new Responses(new ArrayList<>(), new LinkedHashMap<>());
-      for (int index = 0; index < calls.size(); index++) {
-        try {
-          JsonNode answer = ClientSession.await(calls.get(index));
-          verifyAnswer.accept(answer);
-          responses.answers().add(answer);
-        } catch (IllegalArgumentException e) {
-          responses
-              .errors()
-              .put(
-                  nodeUrls.get(index),
-                  new ApiError(ErrorCode.UNAVAILABLE, "invalid answer: " + e.getMessage()));
-        } catch (ApiException e) {
-          responses.errors().put(nodeUrls.get(index), e.getError());
-        } finally {
-          clients.get(index).close();
-        }
-      }
-      return responses;
+    return new ClientSession(connection);
+  }
+
+  /** Requires a {@code session} of {@link #openSession}. */
+  Responses callAllNodes(
+      ClientSession session,
+      String target,
+      @Nullable JsonNode body,
+      Consumer<JsonNode> verifyAnswer) {
+    List<URI> nodeUrls = connection.getNodeUrls();
+    List<CirraneClient> clients = nodeUrls.stream().map(session::createClient).toList();
+    List<CompletableFuture<JsonNode>> calls = new ArrayList<>();
+    for (int index = 0; index < clients.size(); index++) {
+      calls.add(
+          clients
+              .get(index)
+              .callOperatorRoute(
+                  target, body, tokens.get(index % tokens.size()), session.getRemainingTime()));
     }
+    var responses = new Responses(new ArrayList<>(), new LinkedHashMap<>());
+    for (int index = 0; index < calls.size(); index++) {
+      try {
+        JsonNode answer = ClientSession.await(calls.get(index));
+        verifyAnswer.accept(answer);
+        responses.answers().add(answer);
+      } catch (IllegalArgumentException e) {
+        responses
+            .errors()
+            .put(
+                nodeUrls.get(index),
+                new ApiError(ErrorCode.UNAVAILABLE, "invalid answer: " + e.getMessage()));
+      } catch (ApiException e) {
+        responses.errors().put(nodeUrls.get(index), e.getError());
+      } finally {
+        clients.get(index).close();
+      }
+    }
+    return responses;
   }
 }

@@ -23,7 +23,8 @@ import java.util.stream.IntStream;
 
 /**
  * Counts, per member, one choice for each decision that its nodes could vote on: the choice with
- * the most weight among their counted and late ballots. A tie goes to no, then to abstain.
+ * the most weight among their counted ballots, or else among their late ones. A tie goes to no,
+ * then to abstain.
  */
 final class Participation {
   static final ImmutableList<String> COLUMNS =
@@ -67,22 +68,26 @@ final class Participation {
     List<String> dissenterIds = new ArrayList<>();
     nodeIndexesByMember.forEach(
         (counts, nodeIndexes) -> {
-          Multiset<Choice> weights = EnumMultiset.create(Choice.class);
-          boolean isLate = true;
+          Multiset<Choice> countedWeights = EnumMultiset.create(Choice.class);
+          Multiset<Choice> allWeights = EnumMultiset.create(Choice.class);
           for (int nodeIndex : nodeIndexes) {
             Choice choice = ballots.getChoice(nodeIndex);
             if (choice != Choice.BLANK) {
-              weights.add(choice, snapshot.getWeight(nodeIndex));
-              isLate &= ballots.isLate(nodeIndex);
+              allWeights.add(choice, snapshot.getWeight(nodeIndex));
+              if (!ballots.isLate(nodeIndex)) {
+                countedWeights.add(choice, snapshot.getWeight(nodeIndex));
+              }
             }
           }
+          boolean isLate = countedWeights.isEmpty();
+          Multiset<Choice> weights = isLate ? allWeights : countedWeights;
           if (weights.isEmpty()) {
             counts.choices.add(Choice.BLANK);
             return;
           }
           counts.choices.add(Collections.max(TIE_ORDER, Comparator.comparingInt(weights::count)));
           counts.lateCount += isLate ? 1 : 0;
-          counts.splitCount += weights.elementSet().size() > 1 ? 1 : 0;
+          counts.splitCount += allWeights.elementSet().size() > 1 ? 1 : 0;
           if (isDissent(outcome, weights)) {
             counts.dissentCount++;
             dissenterIds.add(snapshot.getNode(nodeIndexes[0]).memberId());

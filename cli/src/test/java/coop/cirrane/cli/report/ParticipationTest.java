@@ -34,8 +34,10 @@ class ParticipationTest {
   @ParameterizedTest
   @CsvSource({
     "PASSED, yyy, ---, yes",
-    "PASSED, --y, n--, no split dissent",
-    "PASSED, y--, --n, yes split dissent",
+    "PASSED, --y, n--, yes split",
+    "PASSED, y--, --n, yes split",
+    "REJECTED, --n, yy-, no split",
+    "PASSED, ---, ny-, no late split dissent",
     "PASSED, ynn, ---, no split dissent",
     "PASSED, yaa, ---, abstain split",
     "PASSED, ---, -n-, no late dissent",

@@ -124,23 +124,30 @@ public record BallotRoutes(
             .distinct()
             .toList();
     awaitPolicy();
-    Map<Digest, Optional<OpenPosition>> positions =
-        gateway.readState(state -> Maps.toMap(proposalIds, state::findOpenPosition));
+    RecordedChoices recorded = gateway.readState(state -> new RecordedChoices(state, proposalIds));
+    Map<Digest, Optional<OpenPosition>> positions = recorded.getPositions();
     if (positions.containsValue(Optional.empty())) {
       gateway.awaitBarrier(); // The state can hold an outcome that no stored head covers yet.
     }
     Map<Digest, Result> results = new HashMap<>();
+    Map<Digest, Choice> recordedChoices = new HashMap<>();
     List<ManualVoting.Target> targets =
         gateway.runQuery(
             request,
-            () -> findTargets(positions, choice, id -> results.put(id, Result.UNAVAILABLE)));
+            () -> {
+              recordedChoices.putAll(recorded.readChoices(archive, nodeId));
+              return findTargets(positions, choice, id -> results.put(id, Result.UNAVAILABLE));
+            });
     results.putAll(engine.getManualVoting().castVotes(targets, gateway.readPresentTime()).join());
     ObjectNode response = createResponse();
     ArrayNode rows = response.putArray("results");
     for (Digest proposalId : proposalIds) {
       rows.addObject()
           .put("proposal_id", proposalId.toHex())
-          .put("result", Json.toName(results.getOrDefault(proposalId, Result.NOT_AWAITING)));
+          .put("result", Json.toName(results.getOrDefault(proposalId, Result.NOT_AWAITING)))
+          .put(
+              "recorded_choice",
+              Optional.ofNullable(recordedChoices.get(proposalId)).map(Json::toName).orElse(null));
     }
     return ApiResponse.createJson(response);
   }
