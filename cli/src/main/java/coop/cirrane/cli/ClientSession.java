@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A client for one command, whose calls share the command's timeout. */
@@ -23,7 +24,7 @@ public final class ClientSession implements AutoCloseable {
   private final ClientContext context;
   private final CirraneClient client;
   private final Duration timeout;
-  private final long startTimeNs = System.nanoTime();
+  private final Supplier<Duration> remainingTime;
 
   /** Verified transitions from genesis, which the receipts of one command share. */
   private List<EpochTransition> transitions = List.of();
@@ -40,6 +41,7 @@ public final class ClientSession implements AutoCloseable {
             1,
             Math.min(4, Runtime.getRuntime().availableProcessors()),
             options.findCaFile().orElse(null));
+    remainingTime = startCountdown(timeout);
     client = new CirraneClient(context, nodeUrls);
   }
 
@@ -80,8 +82,12 @@ public final class ClientSession implements AutoCloseable {
   }
 
   public Duration getRemainingTime() {
-    Duration remaining = timeout.minusNanos(System.nanoTime() - startTimeNs);
-    return remaining.isNegative() ? Duration.ZERO : remaining;
+    return remainingTime.get();
+  }
+
+  /** Returns a supplier of the rest of {@code duration}. A pause of the process does not count. */
+  public Supplier<Duration> startCountdown(Duration duration) {
+    return context.getClock().startCountdown(duration);
   }
 
   /** Makes a call with the remaining time as its timeout, and waits for its result. */

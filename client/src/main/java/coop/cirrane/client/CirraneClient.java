@@ -49,7 +49,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -401,7 +400,7 @@ public final class CirraneClient implements AutoCloseable {
 
   private <T> CompletableFuture<T> requestList(
       HttpTransport.Request request, Class<T> pageType, ListRules<T> rules, Duration timeout) {
-    Supplier<Duration> remainingTime = startCountdown(timeout);
+    Supplier<Duration> remainingTime = context.getClock().startCountdown(timeout);
     RecentChanges changes =
         new RecentChanges(
             () -> requestHead(NEWEST_HEAD.limitToTwoNodes(), remainingTime.get()),
@@ -425,12 +424,6 @@ public final class CirraneClient implements AutoCloseable {
                           .thenCompose(_ -> changes.updateForAnswer(page, isAfterStart));
                 }),
         timeout);
-  }
-
-  /** Returns a supplier of the part of {@code timeout} that remains. */
-  private static Supplier<Duration> startCountdown(Duration timeout) {
-    long deadlineNs = System.nanoTime() + TimeUnit.NANOSECONDS.convert(timeout);
-    return () -> Duration.ofNanos(deadlineNs - System.nanoTime());
   }
 
   /**
@@ -491,7 +484,7 @@ public final class CirraneClient implements AutoCloseable {
    * opens or is decided during the call can be absent.
    */
   public CompletableFuture<OpenProposalList> listOpenProposals(EntryQuery query, Duration timeout) {
-    Supplier<Duration> remainingTime = startCountdown(timeout);
+    Supplier<Duration> remainingTime = context.getClock().startCountdown(timeout);
     return requestList(
         query.toTarget("/v1/proposals/open").add("cursors", true).toGet(),
         OpenProposalList.class,

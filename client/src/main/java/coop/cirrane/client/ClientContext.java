@@ -42,6 +42,7 @@ public final class ClientContext implements AutoCloseable {
 
   private final ReceiptVerifier verifier;
   private final EventLoopGroup eventLoops;
+  private final RunningClock clock;
   private final VerifierThreads verifierThreads;
   private final Supplier<SslContext> tlsContext;
   private final NameResolver resolver = new NameResolver(InetAddress::getAllByName);
@@ -72,6 +73,7 @@ public final class ClientContext implements AutoCloseable {
             ioThreadCount,
             new DefaultThreadFactory("cirrane-client", true),
             NioIoHandler.newFactory());
+    clock = RunningClock.start(eventLoops.next());
     verifierThreads = new VerifierThreads(verifierThreadCount);
   }
 
@@ -90,6 +92,11 @@ public final class ClientContext implements AutoCloseable {
 
   public ReceiptVerifier getVerifier() {
     return verifier;
+  }
+
+  /** Returns the clock of all timeouts. */
+  public RunningClock getClock() {
+    return clock;
   }
 
   long getKnownEpoch() {

@@ -97,9 +97,20 @@ final class HttpTransport {
     ResponseHandler handler = new ResponseHandler(result);
     var timeoutHandler =
         new ReadTimeoutHandler(readTimeout.toNanos(), TimeUnit.NANOSECONDS) {
+          private long lastReadNs = context.getClock().read();
+
+          // After a pause of this process, the handler's timer fires again later.
+          @Override
+          protected void readTimedOut(ChannelHandlerContext handlerContext) throws Exception {
+            if (context.getClock().read() - lastReadNs >= readTimeout.toNanos()) {
+              super.readTimedOut(handlerContext);
+            }
+          }
+
           @Override
           public void channelRead(ChannelHandlerContext handlerContext, Object message)
               throws Exception {
+            lastReadNs = context.getClock().read();
             onRead.run();
             super.channelRead(handlerContext, message);
           }

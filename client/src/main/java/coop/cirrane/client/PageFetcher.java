@@ -36,8 +36,7 @@ final class PageFetcher {
   }
 
   CompletableFuture<EntryList> fetchPage(EntryQuery query, Duration wait, Duration timeout) {
-    long startNs = System.nanoTime();
-    Supplier<Duration> remainingTime = () -> timeout.minusNanos(System.nanoTime() - startNs);
+    Supplier<Duration> remainingTime = context.getClock().startCountdown(timeout);
     if (query.isBackward()) {
       return proveLedgerSize(query.fromIndex(), timeout)
           .thenCompose(_ -> clampToLedgerSize(query.fromIndex(), remainingTime.get()))

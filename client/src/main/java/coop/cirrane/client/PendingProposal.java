@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A proposal whose receipt a client waits for. Confined to the client's event loop. */
 final class PendingProposal {
-  /** One call that waits. Several calls can wait for one proposal, each with its own timeout. */
+  /** One of the calls that wait. {@code deadlineNs} is a time of the {@link RunningClock}. */
   record Caller(CompletableFuture<VerifiedReceipt> result, long deadlineNs) {}
 
   final Digest id;

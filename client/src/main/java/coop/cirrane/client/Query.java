@@ -1,11 +1,13 @@
 package coop.cirrane.client;
 
+import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.SubmissionResult;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.SignedProposal;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param verifyBody runs on a verifier thread; any exception counts against the node
  * @param createPageCheck runs at the start of each attempt
  * @param demotesNode whether an answer is valid, but too short to keep its node preferred
+ * @param onNodeError gets each error that a node has sent, and none of a proxy or a connection
  */
 record Query<T>(
     Function<Duration, HttpTransport.Request> createRequest,
@@ -26,7 +29,8 @@ record Query<T>(
     Function<byte[], T> verifyBody,
     Confirmation<T> confirmation,
     Supplier<PageCheck<T>> createPageCheck,
-    Predicate<T> demotesNode) {
+    Predicate<T> demotesNode,
+    Consumer<ApiError> onNodeError) {
   /** Continues the verification of a value with further pages from the node that sent it. */
   @FunctionalInterface
   interface PageCheck<T> {
@@ -45,7 +49,8 @@ record Query<T>(
         verifyBody,
         confirmation,
         () -> (value, _) -> CompletableFuture.completedFuture(value),
-        _ -> false);
+        _ -> false,
+        _ -> {});
   }
 
   /** Creates a query that the first valid answer or a confirmed refusal ends. */
@@ -59,17 +64,46 @@ record Query<T>(
 
   Query<T> withConfirmation(Confirmation<T> newConfirmation) {
     return new Query<>(
-        createRequest, serverWait, verifyBody, newConfirmation, createPageCheck, demotesNode);
+        createRequest,
+        serverWait,
+        verifyBody,
+        newConfirmation,
+        createPageCheck,
+        demotesNode,
+        onNodeError);
   }
 
   Query<T> withPageCheck(Supplier<PageCheck<T>> newCreatePageCheck) {
     return new Query<>(
-        createRequest, serverWait, verifyBody, confirmation, newCreatePageCheck, demotesNode);
+        createRequest,
+        serverWait,
+        verifyBody,
+        confirmation,
+        newCreatePageCheck,
+        demotesNode,
+        onNodeError);
   }
 
   Query<T> withDemotion(Predicate<T> newDemotesNode) {
     return new Query<>(
-        createRequest, serverWait, verifyBody, confirmation, createPageCheck, newDemotesNode);
+        createRequest,
+        serverWait,
+        verifyBody,
+        confirmation,
+        createPageCheck,
+        newDemotesNode,
+        onNodeError);
+  }
+
+  Query<T> withErrorListener(Consumer<ApiError> newOnNodeError) {
+    return new Query<>(
+        createRequest,
+        serverWait,
+        verifyBody,
+        confirmation,
+        createPageCheck,
+        demotesNode,
+        newOnNodeError);
   }
 
   static Query<SubmissionResult> createSubmission(SignedProposal proposal) {

@@ -50,6 +50,7 @@ final class ReceiptTracker implements StreamPool.Listener {
           .thenComparing(
               (first, second) -> Long.signum(second.creationTimeNs - first.creationTimeNs));
 
+  private final RunningClock clock;
   private final StreamPool pool;
   private final OutcomePoller poller;
   private final StandbyMonitor standbyMonitor;
@@ -65,6 +66,7 @@ final class ReceiptTracker implements StreamPool.Listener {
 
   ReceiptTracker(
       ClientContext context, EventLoop eventLoop, List<URI> nodes, OutcomePoller poller) {
+    clock = context.getClock();
     this.poller = poller;
     this.eventLoop = eventLoop;
     pool = new StreamPool(context, eventLoop, nodes, this);
@@ -82,7 +84,7 @@ final class ReceiptTracker implements StreamPool.Listener {
       Digest id, @Nullable SignedProposal proposal, Duration timeout) {
     var caller =
         new PendingProposal.Caller(
-            new CompletableFuture<>(), System.nanoTime() + TimeUnit.NANOSECONDS.convert(timeout));
+            new CompletableFuture<>(), clock.read() + TimeUnit.NANOSECONDS.convert(timeout));
     eventLoop.execute(() -> addCaller(id, proposal, caller));
     return caller.result();
   }
@@ -159,9 +161,10 @@ final class ReceiptTracker implements StreamPool.Listener {
   }
 
   private void scanProposals(long nowNs) {
+    long runningTimeNs = clock.read();
     List<PendingProposal> refused = new ArrayList<>();
     for (PendingProposal pending : List.copyOf(pendingById.values())) {
-      expireCallers(pending, nowNs);
+      expireCallers(pending, runningTimeNs);
       if (pending.callers.isEmpty()) {
         remove(pending);
       } else if (pending.retryCount == 0) {
@@ -174,10 +177,10 @@ final class ReceiptTracker implements StreamPool.Listener {
     refused.forEach(pending -> route(pending, nowNs));
   }
 
-  private void expireCallers(PendingProposal pending, long nowNs) {
+  private void expireCallers(PendingProposal pending, long runningTimeNs) {
     pending.callers.removeIf(
         caller -> {
-          if (nowNs - caller.deadlineNs() >= 0) {
+          if (runningTimeNs - caller.deadlineNs() >= 0) {
             caller.result().completeExceptionally(new ApiException(describeTimeout(pending)));
           }
           return caller.result().isDone();
@@ -228,7 +231,7 @@ final class ReceiptTracker implements StreamPool.Listener {
         budget.spendToken(ResendBudget.Cause.HEDGE);
       }
       remove(pending);
-      pending.callers.forEach(caller -> poller.pollOutcome(pending, caller, 0));
+      pending.callers.forEach(caller -> poller.pollOutcome(pending, caller));
       return;
     }
     if (connection == null) {

@@ -45,6 +45,7 @@ final class RequestExecutor {
   private static final long CONFIRMATION_TIMEOUT_NS = 5_000_000_000L;
 
   private final ClientContext context;
+  private final RunningClock clock;
   private final EventLoop eventLoop;
   private final NodeOrder nodeOrder;
   private final HttpTransport transport;
@@ -60,6 +61,7 @@ final class RequestExecutor {
 
   RequestExecutor(ClientContext context, EventLoop eventLoop, List<URI> nodes) {
     this.context = context;
+    clock = context.getClock();
     this.eventLoop = eventLoop;
     nodeOrder = new NodeOrder(nodes);
     transport = new HttpTransport(context, eventLoop);
@@ -122,7 +124,7 @@ final class RequestExecutor {
 
     private List<URI> nodes = List.of();
     private @Nullable Future<?> nextAttempt;
-    private @Nullable Future<?> confirmationTimer;
+    private RunningClock.@Nullable Timer confirmationTimer;
     private @Nullable ApiError lastError;
 
     /** A confirmed conditional refusal of a submission, which waits for the other attempts. */
@@ -131,7 +133,7 @@ final class RequestExecutor {
     private int nextNodeIndex;
     private int attemptCount;
     private long readCount;
-    private final long startNs = System.nanoTime();
+    private final long startNs = clock.read();
 
     Call(Query<T> query, Duration timeout, int nodeOffset, Deliveries deliveries) {
       this.query = query;
@@ -150,14 +152,13 @@ final class RequestExecutor {
       calls.add(this);
       maxTimeoutNs = Math.max(maxTimeoutNs, TimeUnit.NANOSECONDS.convert(timeout));
       nodes = nodeOrder.listNodes();
-      Future<?> timer =
-          eventLoop.schedule(
-              () -> fail(describeTimeout()), getRemainingNs(timeout), TimeUnit.NANOSECONDS);
+      RunningClock.Timer timer =
+          clock.startTimer(eventLoop, getRemainingNs(timeout), () -> fail(describeTimeout()));
       result.whenCompleteAsync(
           (_, _) -> {
-            timer.cancel(false);
+            timer.cancel();
             if (confirmationTimer != null) {
-              confirmationTimer.cancel(false);
+              confirmationTimer.cancel();
             }
             calls.remove(this);
             List.copyOf(attemptsByNode.values()).forEach(attempt -> attempt.cancel(false));
@@ -192,7 +193,7 @@ final class RequestExecutor {
     }
 
     private long getRemainingNs(Duration duration) {
-      return Math.max(0, TimeUnit.NANOSECONDS.convert(duration) - (System.nanoTime() - startNs));
+      return Math.max(0, TimeUnit.NANOSECONDS.convert(duration) - (clock.read() - startNs));
     }
 
     private URI selectNode() {
@@ -230,7 +231,7 @@ final class RequestExecutor {
                 answeringNodes.add(node);
               });
       attemptsByNode.put(node, attempt);
-      requestTimesNs.put(node, System.nanoTime());
+      requestTimesNs.put(node, clock.read());
       scheduleHedge(node);
       attempt
           .thenComposeAsync(
@@ -319,7 +320,7 @@ final class RequestExecutor {
      * Returns for how long every reachable node but {@code answeredNode} has had an open request.
      */
     private long measureSilenceNs(URI answeredNode) {
-      long nowNs = System.nanoTime();
+      long nowNs = clock.read();
       return nodes.stream()
           .filter(node -> !node.equals(answeredNode) && !unreachableNodes.contains(node))
           .mapToLong(node -> nowNs - requestTimesNs.getOrDefault(node, nowNs))
@@ -329,15 +330,15 @@ final class RequestExecutor {
 
     private void startConfirmationTimer(long availableNs, long elapsedNs) {
       if (confirmationTimer != null) {
-        confirmationTimer.cancel(false);
+        confirmationTimer.cancel();
       }
       confirmationTimer =
-          eventLoop.schedule(
-              this::acceptUnconfirmedValue,
+          clock.startTimer(
+              eventLoop,
               Math.min(
                   getRemainingNs(query.serverWait()) + CONFIRMATION_TIMEOUT_NS,
                   availableNs / 4 * 3 - elapsedNs),
-              TimeUnit.NANOSECONDS);
+              this::acceptUnconfirmedValue);
     }
 
     private void acceptUnconfirmedValue() {
@@ -347,8 +348,7 @@ final class RequestExecutor {
       } else if (!answeringNodes.isEmpty()) {
         // A current answer has more transitions than a stale one, and so takes longer.
         confirmationTimer =
-            eventLoop.schedule(
-                this::acceptUnconfirmedValue, CONFIRMATION_TIMEOUT_NS, TimeUnit.NANOSECONDS);
+            clock.startTimer(eventLoop, CONFIRMATION_TIMEOUT_NS, this::acceptUnconfirmedValue);
       } else if (reports.findUndisputed().orElse(null) instanceof Reports.Value<T> report) {
         streamOtherNodes(report).forEach(nodeOrder::recordMissedConfirmation);
         applyResult(report);
@@ -374,6 +374,8 @@ final class RequestExecutor {
       }
       if (!(cause instanceof ApiException)) {
         unreachableNodes.add(node);
+      } else {
+        query.onNodeError().accept(error);
       }
       RefusalRule rule = query.confirmation().refusalRule();
       if (rule == RefusalRule.SINGLE_ATTEMPT) {
@@ -479,7 +481,7 @@ final class RequestExecutor {
           () -> {
             boolean isBusy =
                 isSubmission
-                    && System.nanoTime() - startNs < MAX_DELAY_NS
+                    && clock.read() - startNs < MAX_DELAY_NS
                     && answerCountsByNode.getOrDefault(node, 0L) > answerCount;
             boolean isDownloading =
                 readCount > earlierReadCount && getRemainingNs(timeout.dividedBy(2)) > 0;
