@@ -6,7 +6,7 @@ A ditto mark before a tab also hid the next row.
 **Cause.** The patterns of [the earlier fix](number-with-unit.md) knew only symbols, three capitals with a space, and errors in ASCII. The check for ditto marks skipped only spaces.
 
 **Fix.** Both number patterns share one currency prefix. Errors in any script and dates with an English month abbreviation are refused. The ditto check skips all white space.
-The check remains a heuristic: `lei 15` reads like `day 3`, and is text (`knownIssueALocalizedValueIsSignedAsText`).
+`lei 15` read like `day 3` and stayed text, until [types replaced the lists](misjudged-spreadsheet-cells.md#from-lists-of-words-to-types).
 
 **Test.** 18 new cases of `ProposalFileTest.refusesANumberWithAUnitAsTheOnlyValue`, and `refusesADittoMarkBeforeATab`, failed without the fix.
 

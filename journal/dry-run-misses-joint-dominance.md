@@ -9,3 +9,5 @@
 **Test.** `GovernanceCommandsTest.forecastsThatARowIsSupersededIfItGivesAThirdOnlyWithAnother` failed without the fix.
 
 **Cost.** None on a node.
+
+Such a file is now [refused](readmission-hides-dominance.md#the-forecast-of-a-row), since either row can be the second. The test is `refusesARowThatGivesAThirdOnlyWithAnother`.

@@ -11,5 +11,10 @@ bytes are those of the earlier bug, so the file stays refused, and the changelog
 
 **Test.** `ProposalFileTest.readsAnIntegerValueAndVersionThatCannotBeOneNumber`. Three cases failed without the fix, and one covers the upgrade step.
 
-**Still open.** A row that has both a split number and an omitted version cell before its text is misread, as in the last release (`knownIssueASplitNumberFillsAnOmittedVersionCell`).
-Its bytes are those of the valid row above, so refusing one refuses the other. It passes only if the key has exactly that version.
+## The layout is now refused
+
+That fix left a row misread that has both a split number and an omitted version cell: `2,15,Higher costs` was signed as 2 at version 15. Its bytes are those of the valid row above,
+so no rule can accept one and refuse the other. A signature is worth more than the convenience, so an integer `value` directly before digits in `expected_version` is now always refused
+in a comma-separated table. Semicolons, another column between the two, or the opposite order remain. The opposite order is safe, because `value` cannot be omitted; a first attempt refused it too.
+
+**Test.** `ProposalFileTest.refusesAnIntegerValueDirectlyBeforeAVersion`.

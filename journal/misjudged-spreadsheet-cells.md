@@ -10,5 +10,22 @@
 
 **Cost.** An exact `1E+11` must be written in full or as `1e11`, and the text `SAND` needs JSON quotes.
 
-**Limit.** `Gen 12` stays refused on purpose, since it has the form of `Okt 15`; JSON quotes avoid that. The list of booleans does not cover every language.
-`knownIssueALocalizedValueIsSignedAsText` shows one that it lacks.
+## From lists of words to types
+
+The list of booleans lacked `BENAR`, and the [currency prefix](currency-prefix.md) lacked `lei 15`. Five fixes in a row had each added words, and text was the default for all others.
+
+| Option | Result |
+| --- | --- |
+| Longer lists | Never complete, and they refuse real words (`SAND`) |
+| Require JSON quotes for all text | Safe, but it refuses the documented `summer` |
+| Refuse bare text if any row of the file holds a number or boolean | It refuses the documented example, which mixes two types |
+| Refuse it if a row of its type holds one, or the key's value has another JSON type | Independent of language. Alone, it signs a table of only `WAHR` and `FALSCH` for new keys as text, which the lists refused. |
+| That, and forms in place of the lists (chosen) | A word of four or more capitals, up to three letters before a number, and two forms of dates are refused in any language |
+
+The lists of booleans, placeholders, currency codes and month names are deleted. `propose` reads the values of the keys with bare text through dry runs of 128 keys each, the most for which no value is omitted.
+
+**Test.** `CheckedResultsTest.refusesBareTextForAKeyOfAnotherJsonType`, and `BENAR`, `lei 15` and `benar` in `ProposalFileTest`.
+
+**Cost.** `AUTO` and `day 3` need JSON quotes, and so does text beside a boolean of its type. A table with bare text needs a quorum before it is signed.
+
+**Limit.** Bare text without any such sign is text: for a new key or in `sign`, with no number or boolean in a row of its type. That now includes `TBD`, `EUR15`, `OKT-15` and `janv-15`, which the lists refused.

@@ -1,4 +1,4 @@
-# Rows that readmit nodes hid a dominant member (partly open)
+# Rows that readmit nodes hid a dominant member
 
 **Found by** an independent model-run test of the check for a dominant member.
 
@@ -12,11 +12,17 @@
 
 **Cost.** The command applies the selected rows once more.
 
-## Open: the forecast of a row
+## The forecast of a row
 
 The dry run applies rows in file order. `propose` orders only the rows of one key, so it sends both removals at once, and the ledger can supersede one that the dry run called `valid`.
 The dry run also keeps the node's verdict on each key's first row alone. An independent model-run test of the commands added a fifth node and removed another in one file:
 the removal was `would_be_superseded`, and then passed.
-Sending governance rows one at a time was not built: each would wait for the manual votes on its predecessor. Propose such rows in separate runs.
+Sending governance rows one at a time was not built: each would wait for the manual votes on its predecessor.
 
-**Test.** `GovernanceCommandsTest.knownIssueADryRunAssumesTheFileOrderOfDifferentKeys` and `knownIssueADryRunIgnoresAnEarlierRowThatMakesABanValid`.
+**Fix.** `propose` and its dry run refuse such a file without `--atomic`. `GovernanceOrder` applies each key's rows alone with the ledger's own code, and compares the verdicts with four orders:
+the file's, its reverse, and by ascending and descending total weight. The last three interleave the keys, as a real run does. File order and its reverse alone would miss `-3 +3 -4 +4`.
+All orders are exponentially many. Refusing every file with two governance keys would be complete, but refuses independent bans and charter changes.
+
+**Limit.** A dependency that shows only in another order is missed, and `sign` has no snapshot to check against.
+
+**Test.** `GovernanceCommandsTest.refusesRowsThatAreValidOnlyInFileOrder` and `refusesARowThatNeedsARowOfAnotherKey`.

@@ -1,4 +1,4 @@
-# A repeated `submit` warns of values that it does not cancel (open)
+# A repeated `submit` warns of values that it does not cancel
 
 **Found by** an independent model-run test of the commands.
 
@@ -6,6 +6,7 @@
 
 **Cause.** `SubmissionWarnings` forecasts each proposal as passing now, also one that has its outcome.
 
-**Why it is open.** A schedule has no proposal IDs, so the check must look up the outcome of each proposal that it would warn of, within its timeout. That was not tried.
+**Fix.** `submit` looks up the outcomes of all proposals on the keys that have a warning, and of the governance proposals if a member would be dominant. It then forecasts again without the decided ones.
+Looking up only the warned proposal is not enough: a rejected earlier row would still count as scheduled. A file without warnings costs no request, and `propose` needs none, since its nonces are new.
 
-**Test.** `ScheduleCommandsTest.knownIssueARepeatedSubmitWarnsOfAFalseCancellation`.
+**Test.** `ScheduleCommandsTest.aRepeatedSubmitWarnsOfNoCancellation`.

@@ -18,5 +18,13 @@ That includes the cells to the right of a type column that is not the first: a f
 
 **Cost.** A real note with a further line such as `north, peak, 15` must be written on one line.
 
-**Limit.** Both readings are valid CSV, so the check is a heuristic. It misses a row with a text value and an unknown type that has no underscore, which would be refused by itself.
-`knownIssueAStrayQuoteHidesATextRowOfAnUnknownType` shows it.
+## Counting delimiters
+
+The check missed a row with a text value and an unknown type without an underscore. A line now also counts as a row if it has as many delimiters as its record, whatever its words.
+The closing quote is in the opening one's column or a later one exactly if the last line has that many, so this catches every stray quote in a table whose rows have equal lengths.
+Two such lines are needed, or a note of two lines in the first column would be refused. The check by words stays for rows that omit trailing cells:
+counting only the required columns was the first attempt above, which refused prose.
+
+**Test.** `ProposalFileTest.refusesAStrayQuoteThatHidesARowOfAnyWords` and `readsANoteOfSeveralLinesInTheFirstColumn`.
+
+**Limit.** A hidden row that omits trailing cells and also has an unknown type can still be missed, if the closing quote is in an earlier column than the opening one.

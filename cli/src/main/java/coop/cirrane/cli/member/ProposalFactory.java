@@ -9,7 +9,10 @@ import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.table.Row;
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.DryRunResult;
+import coop.cirrane.core.api.KeySchedule;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.KeyChange;
@@ -19,14 +22,17 @@ import coop.cirrane.crypto.Ed25519Signer;
 import coop.cirrane.ledger.state.ProposalRules;
 import coop.cirrane.node.config.MemberKey;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +41,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ProposalFactory {
   private static final SecureRandom NONCES = new SecureRandom();
+
+  /** A preview of this many keys omits no value. */
+  private static final int MAX_KEYS_PER_PREVIEW =
+      ApiLimits.MAX_PAGE_VALUE_BYTES / Limits.MAX_VALUE_BYTES;
 
   private final MemberKey memberKey;
   private final Ed25519Signer signer;
@@ -134,16 +144,38 @@ final class ProposalFactory {
 
   private Map<List<String>, Long> fetchVersions(List<Row<ProposalDraft>> rows) {
     Map<List<String>, Long> versions = new HashMap<>();
-    List<Proposal> previews =
-        rows.stream()
-            .map(Row::value)
-            .filter(ProposalDraft::expectsCurrentVersion)
-            .map(draft -> createProposal(draft, (_, _) -> 0L))
-            .toList();
-    for (List<Proposal> group : Lists.partition(previews, RowRunner.MAX_REQUEST_COUNT)) {
+    previewKeys(
+        rows.stream().map(Row::value).filter(ProposalDraft::expectsCurrentVersion).toList(),
+        key -> versions.putIfAbsent(List.of(key.type(), key.key()), key.currentVersion()));
+    return versions;
+  }
+
+  /** Returns the JSON value of each key's highest version. An offline command knows none. */
+  Map<KeySchedule.Key, String> fetchValues(List<KeySchedule.Key> keys) {
+    Map<KeySchedule.Key, String> values = new HashMap<>();
+    if (session != null) {
+      List<KeyChange> changes =
+          Lists.transform(keys, key -> new KeyChange(key.type(), key.key(), "null"));
+      previewKeys(
+          Lists.transform(
+              Lists.partition(changes, MAX_KEYS_PER_PREVIEW),
+              group -> new ProposalDraft(group, "", OptionalLong.empty(), Duration.ofDays(1))),
+          key -> {
+            if (key.currentValue() != null) {
+              values.put(new KeySchedule.Key(key.type(), key.key()), key.currentValue());
+            }
+          });
+    }
+    return values;
+  }
+
+  /** Passes the current state of each key of {@code drafts} to {@code visitor}, in order. */
+  private void previewKeys(List<ProposalDraft> drafts, Consumer<DryRunResult.Key> visitor) {
+    for (List<ProposalDraft> group : Lists.partition(drafts, RowRunner.MAX_REQUEST_COUNT)) {
       ClientSession node = requireNonNull(session);
       List<CompletableFuture<DryRunResult>> results =
           group.stream()
+              .map(draft -> createProposal(draft, (_, _) -> 0L))
               .map(preview -> node.getClient().previewProposal(preview, node.getTimeout()))
               .toList();
       for (int index = 0; index < group.size(); index++) {
@@ -151,12 +183,15 @@ final class ProposalFactory {
         List<KeyChange> changes = group.get(index).changes();
         for (int changeIndex = 0; changeIndex < changes.size(); changeIndex++) {
           KeyChange change = changes.get(changeIndex);
-          versions.putIfAbsent(
-              List.of(change.type(), change.key()), result.getVersion(changeIndex));
+          visitor.accept(
+              new DryRunResult.Key(
+                  change.type(),
+                  change.key(),
+                  result.getVersion(changeIndex),
+                  result.getValue(changeIndex)));
         }
       }
     }
-    return versions;
   }
 
   private Proposal createProposal(

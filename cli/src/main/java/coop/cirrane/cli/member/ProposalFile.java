@@ -14,15 +14,20 @@ import coop.cirrane.cli.table.TableReader;
 import coop.cirrane.cli.table.TableRow;
 import coop.cirrane.cli.table.TableSchema;
 import coop.cirrane.core.Limits;
+import coop.cirrane.core.api.KeySchedule;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.KeyChange;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import picocli.CommandLine.TypeConversionException;
 
 /** Reads one change per row from a CSV file, a JSON Lines file or a weight table. */
@@ -69,7 +74,36 @@ final class ProposalFile {
     Table table = TableReader.readTable(file, SCHEMA, factory::isTypeName);
     ValueCells valueCells = new ValueCells(table);
     table.rows().forEach(row -> rows.addRow(row.lineNumber(), () -> convertRow(row, valueCells)));
-    return rows.finish();
+    List<Row<ProposalDraft>> drafts = rows.finish();
+    checkBareText(table.rows(), drafts, new RowCollector<>(file, output));
+    return drafts;
+  }
+
+  /** A cell that is no number or boolean here can be one in its author's spreadsheet. */
+  private void checkBareText(
+      List<TableRow> rows, List<Row<ProposalDraft>> drafts, RowCollector<KeyChange> checkedRows) {
+    List<Row<KeyChange>> textRows =
+        IntStream.range(0, rows.size())
+            .filter(index -> ValueCells.isBareText(rows.get(index)))
+            .mapToObj(index -> drafts.get(index).map(draft -> draft.changes().getFirst()))
+            .filter(row -> !ProposalType.isGovernance(row.value().type(), RulesVersion.LATEST))
+            .toList();
+    if (textRows.isEmpty()) {
+      return;
+    }
+    Map<KeySchedule.Key, String> currentValues =
+        factory.fetchValues(
+            textRows.stream().map(row -> Schedules.toKey(row.value())).distinct().toList());
+    for (Row<KeyChange> row : textRows) {
+      checkedRows.addRow(
+          row.lineNumber(),
+          () -> {
+            ValueCells.checkKeyHoldsText(
+                row.value(), currentValues.get(Schedules.toKey(row.value())));
+            return row.value();
+          });
+    }
+    var _ = checkedRows.finish();
   }
 
   private ProposalDraft convertRow(TableRow row, ValueCells valueCells) {

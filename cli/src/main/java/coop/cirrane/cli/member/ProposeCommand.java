@@ -41,6 +41,7 @@ public final class ProposeCommand implements Callable<Integer> {
       ProposalFactory factory =
           new ProposalFactory(memberKey, session.getGenesis(), List.of(), session);
       List<Row<Proposal>> rows = proposalOptions.createProposals(factory, output);
+      GovernanceOrder.checkIndependence(rows, () -> session.getCurrentEpoch().snapshot());
       boolean isOneProposal = !proposalOptions.hasFile() || proposalOptions.isAtomic();
       if (isDryRun) {
         DryRun dryRun = new DryRun(session, dominance, output);

@@ -1,22 +1,29 @@
 package coop.cirrane.cli.member;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
 import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.weights.DominanceOptions;
 import coop.cirrane.core.api.ApiException;
+import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.KeySchedule;
-import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
+import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.core.receipt.VerifiedReceipt;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Tells a proposer of the side effects of proposals before they are submitted. */
@@ -31,21 +38,32 @@ final class SubmissionWarnings {
 
   private SubmissionWarnings() {}
 
-  /** Assumes that {@code proposals} pass now and in order. */
-  static void printWarnings(ClientSession session, List<Proposal> proposals, Output output) {
+  /** {@code cancellingKeys} are the keys with a warning. */
+  private record Forecast(
+      List<String> warnings, boolean hasDominantMember, Set<KeySchedule.Key> cancellingKeys) {
+    boolean dependsOn(Proposal proposal) {
+      return (hasDominantMember && isGovernance(proposal))
+          || proposal.changes().stream()
+              .anyMatch(change -> cancellingKeys.contains(Schedules.toKey(change)));
+    }
+  }
+
+  /**
+   * Assumes that {@code proposals} pass now and in order. If {@code mayBeRepeated}, it omits those
+   * that have an outcome.
+   */
+  static void printWarnings(
+      ClientSession session, List<Proposal> proposals, boolean mayBeRepeated, Output output) {
     Supplier<Duration> getTimeout = startCountdown(session, proposals.size());
-    List<String> warnings = new ArrayList<>();
     List<KeySchedule.Key> keys = Schedules.listKeys(proposals);
     Map<KeySchedule.Key, KeySchedule> schedules = new HashMap<>();
+    Optional<Snapshot> snapshot = Optional.empty();
     try {
-      List<List<KeyChange>> governanceChanges =
-          proposals.stream()
-              .map(SubmissionWarnings::listGovernanceChanges)
-              .filter(changes -> !changes.isEmpty())
-              .toList();
-      if (!governanceChanges.isEmpty()) {
-        Epoch epoch = ClientSession.await(session.getClient().getCurrentEpoch(getTimeout.get()));
-        warnings.addAll(DominanceOptions.listWarnings(epoch.snapshot(), governanceChanges));
+      if (proposals.stream().anyMatch(SubmissionWarnings::isGovernance)) {
+        snapshot =
+            Optional.of(
+                ClientSession.await(session.getClient().getCurrentEpoch(getTimeout.get()))
+                    .snapshot());
       }
       Schedules.fetchSchedulesInto(schedules, session, keys, getTimeout, output);
     } catch (ApiException e) {
@@ -56,18 +74,22 @@ final class SubmissionWarnings {
       output.printProgress(
           "warning: no check for cancelled values " + scope + ": " + e.getMessage());
     }
-    Cancellations cancellations = new Cancellations(schedules);
-    for (Proposal proposal : proposals) {
-      for (KeyChange change : proposal.changes()) {
-        cancellations
-            .applyChange(proposal, change)
-            .ifPresent(
-                result ->
-                    warnings.add(
-                        "the change of %s %s %s"
-                            .formatted(change.type(), change.key(), result.describe())));
+    Forecast forecast = createForecast(proposals, snapshot, schedules);
+    if (mayBeRepeated) {
+      Set<Digest> decidedIds =
+          findDecidedIds(
+              session, proposals.stream().filter(forecast::dependsOn).toList(), getTimeout, output);
+      if (!decidedIds.isEmpty()) {
+        forecast =
+            createForecast(
+                proposals.stream()
+                    .filter(proposal -> !decidedIds.contains(proposal.computeId()))
+                    .toList(),
+                snapshot,
+                schedules);
       }
     }
+    List<String> warnings = forecast.warnings();
     warnings.stream()
         .limit(MAX_WARNING_COUNT)
         .forEach(warning -> output.printProgress("warning: if it passes, " + warning));
@@ -75,6 +97,69 @@ final class SubmissionWarnings {
       output.printProgress(
           "warning: %d more; --dry-run lists all".formatted(warnings.size() - MAX_WARNING_COUNT));
     }
+  }
+
+  private static Forecast createForecast(
+      List<Proposal> proposals,
+      Optional<Snapshot> snapshot,
+      Map<KeySchedule.Key, KeySchedule> schedules) {
+    List<List<KeyChange>> governanceChanges =
+        proposals.stream()
+            .map(SubmissionWarnings::listGovernanceChanges)
+            .filter(changes -> !changes.isEmpty())
+            .toList();
+    List<String> warnings = new ArrayList<>();
+    snapshot.ifPresent(
+        current -> warnings.addAll(DominanceOptions.listWarnings(current, governanceChanges)));
+    boolean hasDominantMember = !warnings.isEmpty();
+    Set<KeySchedule.Key> cancellingKeys = new HashSet<>();
+    Cancellations cancellations = new Cancellations(schedules);
+    for (Proposal proposal : proposals) {
+      for (KeyChange change : proposal.changes()) {
+        Optional<Cancellations.Result> result = cancellations.applyChange(proposal, change);
+        if (result.isPresent()) {
+          cancellingKeys.add(Schedules.toKey(change));
+          warnings.add(
+              "the change of %s %s %s"
+                  .formatted(change.type(), change.key(), result.get().describe()));
+        }
+      }
+    }
+    return new Forecast(warnings, hasDominantMember, cancellingKeys);
+  }
+
+  /** After a failed lookup, the remaining proposals count as undecided. */
+  private static Set<Digest> findDecidedIds(
+      ClientSession session,
+      List<Proposal> proposals,
+      Supplier<Duration> getTimeout,
+      Output output) {
+    Set<Digest> decidedIds = new HashSet<>();
+    for (List<Proposal> group : Lists.partition(proposals, RowRunner.MAX_REQUEST_COUNT)) {
+      List<CompletableFuture<VerifiedReceipt>> receipts =
+          group.stream()
+              .map(
+                  proposal ->
+                      session.getClient().getReceipt(proposal.computeId(), getTimeout.get()))
+              .toList();
+      for (CompletableFuture<VerifiedReceipt> receipt : receipts) {
+        try {
+          decidedIds.add(ClientSession.await(receipt).proposalId());
+        } catch (ApiException e) {
+          if (e.getError().code() != ErrorCode.NOT_FOUND) {
+            output.printProgress(
+                "warning: the next warnings can concern proposals that have an outcome: "
+                    + e.getMessage());
+            return decidedIds;
+          }
+        }
+      }
+    }
+    return decidedIds;
+  }
+
+  private static boolean isGovernance(Proposal proposal) {
+    return !listGovernanceChanges(proposal).isEmpty();
   }
 
   static List<KeyChange> listGovernanceChanges(Proposal proposal) {
@@ -90,11 +175,8 @@ final class SubmissionWarnings {
   private static Supplier<Duration> startCountdown(ClientSession session, int proposalCount) {
     Duration timePerProposal = session.getRemainingTime().dividedBy(2);
     Duration requestTimeout = Comparators.min(MAX_REQUEST_TIME, timePerProposal);
-    Duration totalTimeout = timePerProposal.multipliedBy(proposalCount);
-    Stopwatch stopwatch = Stopwatch.createStarted();
-    return () ->
-        Comparators.max(
-            Duration.ZERO,
-            Comparators.min(requestTimeout, totalTimeout.minus(stopwatch.elapsed())));
+    Supplier<Duration> remainingTime =
+        session.startCountdown(timePerProposal.multipliedBy(proposalCount));
+    return () -> Comparators.min(requestTimeout, remainingTime.get());
   }
 }

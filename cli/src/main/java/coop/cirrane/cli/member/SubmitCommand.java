@@ -51,6 +51,7 @@ public final class SubmitCommand implements Callable<Integer> {
             "warning: %d separate proposals change weights, so some can apply without the others; signing their table again makes them one"
                 .formatted(weightProposalCount));
       }
+      submitOptions.markAsRepeatable();
       return rows.size() == 1 && !submitOptions.hasReceiptDirectory()
           ? submitOptions.submitOne(session, rows.getFirst().value(), output)
           : submitOptions.submitAll(session, rows, output);

@@ -51,6 +51,13 @@ final class SubmitOptions {
       description = "Return once a node has received the proposal, which is not a commit.")
   private boolean isNoWait;
 
+  private boolean mayBeRepeated;
+
+  /** Declares that the proposals were signed earlier, so that they can have outcomes already. */
+  void markAsRepeatable() {
+    mayBeRepeated = true;
+  }
+
   boolean hasReceiptDirectory() {
     return receiptDirectory != null;
   }
@@ -59,7 +66,7 @@ final class SubmitOptions {
     checkArgument(
         receiptDirectory == null, "--receipt-dir is for a file of proposals; use --receipt");
     checkArgument(receiptFile == null || !isNoWait, "--no-wait excludes --receipt");
-    SubmissionWarnings.printWarnings(session, List.of(signed.proposal()), output);
+    SubmissionWarnings.printWarnings(session, List.of(signed.proposal()), mayBeRepeated, output);
     if (isNoWait) {
       return Outcomes.printReceived(
           output,
@@ -104,7 +111,7 @@ final class SubmitOptions {
           Files.isWritable(receiptDirectory), "--receipt-dir %s is not writable", receiptDirectory);
     }
     SubmissionWarnings.printWarnings(
-        session, Lists.transform(rows, row -> row.value().proposal()), output);
+        session, Lists.transform(rows, row -> row.value().proposal()), mayBeRepeated, output);
     ObjectNode report = runRows(session, rows, output);
     output.printResult(report);
     return RowRunner.getExitCode(report);

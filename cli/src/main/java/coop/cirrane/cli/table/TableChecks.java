@@ -18,10 +18,6 @@ record TableChecks(Path file, TableSchema schema, Header header, Predicate<Strin
   private static final Pattern NUMBER_REMAINDER =
       Pattern.compile("[0-9]+(\\.[0-9]+)?([eE][+-]?[0-9]+)?(\\h?(%|\\p{Sc}|[A-Z]{3})(/\\p{L}+)?)?");
 
-  /** Matches at least each cell that an optional column of numbers accepts. */
-  private static final Pattern OPTIONAL_NUMBER =
-      Pattern.compile("(?i)current|-?[0-9.,'\u2019e+\\h]*");
-
   private static final Pattern NAME = Pattern.compile("[\\w.-]+");
   private static final Pattern TYPE_NAME = Pattern.compile("\\p{Alnum}++_\\w++");
 
@@ -80,8 +76,15 @@ record TableChecks(Path file, TableSchema schema, Header header, Predicate<Strin
     List<String> lines =
         String.join(String.valueOf(header.delimiter()), untrimmedCells).lines().toList();
     String name = getName(new Row<>(lineNumber, untrimmedCells)).strip();
-    if (lines.size() > 1
-        && lines.stream().filter(line -> resemblesRow(line, name)).limit(2).count() == 2) {
+    int rowCellCount =
+        untrimmedCells.size() < schema.requiredColumns().size()
+            ? header.names().size()
+            : Math.min(untrimmedCells.size(), header.names().size());
+    Predicate<String> mayBeRow =
+        line ->
+            CharMatcher.is(header.delimiter()).countIn(line) + 1 >= rowCellCount
+                || resemblesShortRow(line, name);
+    if (lines.size() > 1 && lines.stream().filter(mayBeRow).limit(2).count() == 2) {
       throw createError(
           lineNumber,
           "a double quote on an earlier line joins lines that resemble rows; close or remove it, or write the cell's text on one line");
@@ -94,9 +97,10 @@ record TableChecks(Path file, TableSchema schema, Header header, Predicate<Strin
   }
 
   /**
-   * Unlike prose or JSON, a row has a cell with a type, or a name and a number in their columns.
+   * A row can omit its trailing cells. Unlike prose or JSON, it then has a cell with a type, or a
+   * name and a number in their columns.
    */
-  private boolean resemblesRow(String line, String recordName) {
+  private boolean resemblesShortRow(String line, String recordName) {
     List<String> cells = Splitter.on(header.delimiter()).trimResults().splitToList(line);
     Row<List<String>> row = new Row<>(0, cells);
     boolean hasType =
@@ -171,8 +175,8 @@ record TableChecks(Path file, TableSchema schema, Header header, Predicate<Strin
   }
 
   /**
-   * An unquoted 0,15 fills two cells. Digits in the next cell are trusted only if its column holds
-   * numbers and no row omits trailing cells, because the split row would then have been too long.
+   * An unquoted 0,15 fills two cells. Digits in the next cell are trusted only if every row must
+   * have a number there and none omits trailing cells: a split row would then have been too long.
    */
   private void checkNoSplitNumber(List<Row<List<String>>> rows, String column) {
     int index = header.indexOf(column);
@@ -189,17 +193,8 @@ record TableChecks(Path file, TableSchema schema, Header header, Predicate<Strin
             : !header.isNotesColumn(nextIndex)
                 && rows.stream()
                     .allMatch(row -> NUMBER_REMAINDER.matcher(getCell(row, nextIndex)).matches());
-    // If the next column is optional, every row can be split and omit its last cell. The
-    // content of that column is then one cell further right.
-    boolean mayAllBeSplit =
-        schema.optionalColumns().stream().anyMatch(name -> header.indexOf(name) == nextIndex)
-            && rows.stream()
-                .allMatch(
-                    row ->
-                        mayBeSplit(row, index)
-                            && OPTIONAL_NUMBER.matcher(getCell(row, nextIndex + 1)).matches());
     if (holdsNumbers
-        && !mayAllBeSplit
+        && schema.optionalColumns().stream().noneMatch(name -> header.indexOf(name) == nextIndex)
         && rows.stream().allMatch(row -> row.value().size() >= header.names().size())) {
       return;
     }
@@ -213,7 +208,7 @@ record TableChecks(Path file, TableSchema schema, Header header, Predicate<Strin
                     getCell(row, index),
                     getCell(row, nextIndex),
                     holdsNumbers
-                        ? "separate the columns with semicolons"
+                        ? "separate the columns with semicolons, or change their order"
                         : "start the next cell with a word"));
       }
     }

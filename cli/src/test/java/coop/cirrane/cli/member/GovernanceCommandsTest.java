@@ -40,7 +40,6 @@ import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -342,14 +341,16 @@ class GovernanceCommandsTest {
                     ? formatAdditionRow("second", 2) + formatAdditionRow("third", 3)
                     : formatAdditionRow("second", 5))
                 + "weight_change,node-4,20,stale,7\n");
+    Path signedFile = directory.resolve("signed.jsonl");
+    runOffline(
+            "sign",
+            "--member-key=" + cluster.getMemberKeyFile(0),
+            "--file=" + file,
+            "--output=" + signedFile)
+        .assertExitCode(0);
     String errors =
         runOffline(
-                "propose",
-                "--node=" + cluster.getUrl(0),
-                "--timeout=90s",
-                "--member-key=" + cluster.getMemberKeyFile(0),
-                "--file=" + file,
-                "--no-wait")
+                "submit", signedFile, "--node=" + cluster.getUrl(0), "--timeout=90s", "--no-wait")
             .stderr();
     assertTrue(errors.contains("member member-0 holds 35 of the total weight 105"), errors);
   }
@@ -389,8 +390,7 @@ class GovernanceCommandsTest {
 
   /** Both files send the two removals at once, which would leave 3 nodes. */
   @Test
-  @Tag("known-issue")
-  void knownIssueADryRunAssumesTheFileOrderOfDifferentKeys() throws IOException {
+  void refusesRowsThatAreValidOnlyInFileOrder() throws IOException {
     propose(0, "weight_change", "node-2", "26");
     awaitEpoch(1);
     Function<String, String> formatTable =
@@ -399,25 +399,20 @@ class GovernanceCommandsTest {
                 .map(
                     change -> CSVFormat.DEFAULT.format(change.type(), change.key(), change.value()))
                 .collect(Collectors.joining("\n", "type,key,value\n", "\n"));
+    for (String operations : List.of("-3 -4 +3 +4", "-3 +3 -4 +4")) {
+      assertContains("pass --atomic", proposeFile(2, formatTable.apply(operations), "--dry-run"));
+      assertContains("pass --atomic", proposeFile(2, formatTable.apply(operations)));
+    }
     assertEquals(
-        1,
-        proposeFile(1, formatTable.apply("-3 -4 +3 +4"), "--dry-run")
-            .at("/counts/would_be_superseded")
-            .asInt());
-    assertEquals(
-        4,
-        proposeFile(0, formatTable.apply("-3 +3 -4 +4"), "--dry-run").at("/counts/valid").asInt());
+        2, proposeFile(0, formatTable.apply("-4 +4"), "--dry-run").at("/counts/valid").asInt());
   }
 
   @Test
-  @Tag("known-issue")
-  void knownIssueADryRunIgnoresAnEarlierRowThatMakesABanValid() throws IOException {
+  void refusesARowThatNeedsARowOfAnotherKey() throws IOException {
     String table = "type,key,value\nweight_change,node-2,26\nnode_ban,node-4,\"\"\"offline\"\"\"\n";
-    assertEquals(
-        List.of("valid", "would_be_superseded"),
-        listColumn(proposeFile(1, table, "--dry-run").get("rows"), "status"));
-    propose(0, "weight_change", "node-2", "26");
-    propose(0, "node_ban", "node-4", "\"offline\"");
+    assertContains("line 3 depends on", proposeFile(2, table, "--dry-run"));
+    assertContains("line 3 depends on", proposeFile(2, table));
+    proposeFile(0, table, "--atomic");
   }
 
   @Test
@@ -468,14 +463,14 @@ class GovernanceCommandsTest {
   }
 
   @Test
-  void forecastsThatARowIsSupersededIfItGivesAThirdOnlyWithAnother() throws IOException {
+  void refusesARowThatGivesAThirdOnlyWithAnother() throws IOException {
     JsonNode report =
         proposeFile(
-            1,
+            2,
             "type,key,value\n" + formatAdditionRow("second", 3) + formatAdditionRow("third", 3),
             "--dry-run",
             "--accept-dominant-member=member-0");
-    assertEquals(List.of("valid", "would_be_superseded"), listColumn(report.get("rows"), "status"));
+    assertContains("member-0 would have a third of the weight", report);
   }
 
   @Test

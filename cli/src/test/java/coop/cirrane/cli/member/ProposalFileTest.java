@@ -70,7 +70,7 @@ class ProposalFileTest {
           type,key,value/T,a,0.12/T,b,TBD => line 3: value "TBD"
           type,key,value/T,a,ask the board/T,b,12 => line 2: value "ask the board" is text
           type,key,value/T,a,O.15 => line 2: value "O.15"
-          type,key,value/T,a,TBD => line 2: value "TBD"
+          type,key,value/T,a,TRUE/T,b,benar => line 3: value "benar" is text
           type,key,value/T,a,15 kWh => line 2: value "15 kWh"
           type,key,value,effective/T,a,1,01/04/2027 => line 2: effective must be a date
           type,key,value,effective/T,a,1,2027-04-01 00:00 => line 2: effective must be a date
@@ -144,12 +144,12 @@ class ProposalFileTest {
         """
         type,key,value,expected_version,Notes,# owner,
         tariff_parameter,a,1.250,,2027 budget,north,
-        tariff_parameter,b,0,15,,,
+        tariff_parameter,b,0.0,15,,,
         tariff_parameter,c,\"\"\"TBD\"\"\",,,,
         dispatch_rule,season,summer,,,,
         """;
     assertEquals(
-        List.of("1.250", "0", "\"TBD\"", "\"summer\""),
+        List.of("1.250", "0.0", "\"TBD\"", "\"summer\""),
         signFile("a.csv", table).assertExitCode(0).findValuesAsText("value"));
   }
 
@@ -175,7 +175,8 @@ class ProposalFileTest {
         "R0.15",
         "lei 0,15",
         "EUR0.15",
-        "EUR15",
+        "lei 15",
+        "BENAR",
         "-kr 0,15",
         "(US$15)",
         "kr 0,15/kWh",
@@ -188,7 +189,6 @@ class ProposalFileTest {
         "gen-01",
         "Out-24",
         "15-GEN-27",
-        "OKT-15",
         "FALSCH",
         "WAHR",
         "VRAI",
@@ -196,16 +196,21 @@ class ProposalFileTest {
         "1.23457E+11",
         "-1E+11",
         "Okt 15",
-        "janv-15",
         "févr.-15",
         "15. Okt 2027",
         "15-DIC-27",
         "окт.15",
-        "October 2027",
         "15 Jan 2027"
       })
   void refusesANumberWithAUnitAsTheOnlyValue(String cell) throws IOException {
     signFile("a.csv", "type,key,value\ndispatch_rule,a,\"" + cell + "\"\n")
+        .assertBadInput("line 2: value");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TBD", "nan", "EUR15", "OKT-15", "janv-15", "October 2027", "forint 15"})
+  void refusesAnyBareTextBesideANumber(String cell) throws IOException {
+    signFile("a.csv", "type,key,value\ndispatch_rule,a," + cell + "\ndispatch_rule,b,15")
         .assertBadInput("line 2: value");
   }
 
@@ -216,7 +221,6 @@ class ProposalFileTest {
         "Q1",
         "CO2",
         "ISO9001",
-        "day 3",
         "#ff00aa",
         "May",
         "GEN-01",
@@ -239,9 +243,7 @@ class ProposalFileTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "type,key,value,expected_version,rationale\ndispatch_rule,a,40,3,Higher demand",
-        "type,key,value,expected_version,deadline\ndispatch_rule,a,40,3,14d",
-        "type,key,value,expected_version,effective\ndispatch_rule,a,40,3,2027-04-01",
+        "type,key,value,deadline,expected_version\ndispatch_rule,a,40,,3",
         "type,key,expected_version,value\ndispatch_rule,a,3,40",
         "type;key;value;expected_version\ndispatch_rule;a;40;3"
       })
@@ -252,33 +254,35 @@ class ProposalFileTest {
     assertEquals(3, proposal.get("expected_version").longValue());
   }
 
-  /** The author meant a price in Romanian lei, and the Indonesian for true. */
   @ParameterizedTest
-  @ValueSource(strings = {"lei 15", "BENAR"})
-  void knownIssueALocalizedValueIsSignedAsText(String cell) throws IOException {
-    readsAShortNameAsText(cell);
+  @ValueSource(
+      strings = {
+        "type,key,value,notes\ndispatch_rule,a,on,\"old\ndispatch,b,off,pipe 5\"",
+        "type;key;value;notes\ndispatch_rule;a;on;\"old\nDispatch rule;b;off;pipe 5\"",
+        "notes,type,key,value\n\"old,dispatch_rule,a,on\nsee above\",Dispatch rule,b,off"
+      })
+  void refusesAStrayQuoteThatHidesARowOfAnyWords(String table) throws IOException {
+    signFile("a.csv", table).assertBadInput("resemble rows");
+  }
+
+  /** The author can mean the price 2,15 without a version. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "rationale\ntariff_parameter,a,2,15,Higher costs",
+        "deadline\ntariff_parameter,a,2,15,14d",
+        "effective\ntariff_parameter,a,2,15,2027-04-01",
+        "notes\ntariff_parameter,a,2,15,\ntariff_parameter,b,2.5,3,"
+      })
+  void refusesAnIntegerValueDirectlyBeforeAVersion(String tail) throws IOException {
+    signFile("a.csv", "type,key,value,expected_version," + tail)
+        .assertBadInput("line 2: value \"2\" and the next cell \"15\"");
   }
 
   @Test
-  void knownIssueAStrayQuoteHidesATextRowOfAnUnknownType() throws IOException {
-    String table = "type,key,value,notes\ndispatch_rule,a,on,%sold\ndispatch,b,off,pipe 5\"";
-    signFile("a.csv", table.formatted("")).assertBadInput("line 3");
-    Files.delete(directory.resolve("member.key"));
-    assertEquals(
-        List.of("a"),
-        signFile("a.csv", table.formatted("\"")).assertExitCode(0).findValuesAsText("key"),
-        "once this bug is fixed, expect a refusal");
-  }
-
-  /** The author meant the price 2,15 without a version. */
-  @Test
-  void knownIssueASplitNumberFillsAnOmittedVersionCell() throws IOException {
-    signFile(
-            "a.csv",
-            "type,key,value,expected_version,rationale\ntariff_parameter,a,2,15,Higher costs")
+  void readsANoteOfSeveralLinesInTheFirstColumn() throws IOException {
+    signFile("a.csv", "notes,type,key,value\n\"first\nsecond\",dispatch_rule,a,on")
         .assertExitCode(0);
-    JsonNode proposal = Json.readFile(directory.resolve("signed.jsonl"), JsonNode.class);
-    assertEquals("2", proposal.get("value").asText(), "once this bug is fixed, expect a refusal");
   }
 
   @ParameterizedTest
@@ -346,7 +350,7 @@ class ProposalFileTest {
   @Test
   void readsATableAsASpreadsheetSavesIt() throws IOException {
     String table =
-        "\ufeffTariffs 2027;;\r\n\r\nType;Key;Value\r\nTariff_Parameter;peak;0,150\r\n;;\r\ndispatch_rule;on;TRUE\r\ndispatch_rule;season;summer\r\ndispatch_rule;limits;\"{\"\"max\"\": 5}\"\r\n";
+        "\ufeffTariffs 2027;;\r\n\r\nType;Key;Value\r\nTariff_Parameter;peak;0,150\r\n;;\r\ndispatch_rule;on;TRUE\r\ncurtailment;season;summer\r\ndispatch_rule;limits;\"{\"\"max\"\": 5}\"\r\n";
     assertEquals(
         List.of("0.150", "true", "\"summer\"", "{\"max\": 5}"),
         signFile("proposals.csv", table).assertExitCode(0).findValuesAsText("value"));

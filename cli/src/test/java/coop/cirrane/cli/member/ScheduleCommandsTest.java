@@ -121,8 +121,7 @@ class ScheduleCommandsTest {
   }
 
   @Test
-  @Tag("known-issue")
-  void knownIssueARepeatedSubmitWarnsOfAFalseCancellation() throws IOException {
+  void aRepeatedSubmitWarnsOfNoCancellation() throws IOException {
     Path table =
         Files.writeString(
             directory.resolve("repeated.csv"),
@@ -135,13 +134,23 @@ class ScheduleCommandsTest {
             "--file=" + table,
             "--output=" + signedFile)
         .assertExitCode(0);
-    for (boolean isRepeated : List.of(false, true)) {
+    for (int runIndex = 0; runIndex < 2; runIndex++) {
       CommandResult result = runOnline("submit", signedFile);
       result.assertExitCode(0);
-      assertEquals(
-          isRepeated, result.stderr().contains("cancels the scheduled 0.24"), result.stderr());
+      assertFalse(result.stderr().contains("warning"), result.stderr());
     }
     assertEquals(List.of("scheduled"), listColumn(readHistory("repeated"), "status"));
+
+    Files.delete(signedFile);
+    CommandResult.runCommand(
+            "sign",
+            "--genesis=" + cluster.getGenesisFile(),
+            "--member-key=" + cluster.getMemberKeyFile(0),
+            "--file=" + table,
+            "--output=" + signedFile)
+        .assertExitCode(0);
+    String stderr = runOnline("submit", signedFile).stderr();
+    assertTrue(stderr.contains("cancels the scheduled 0.24"), stderr);
   }
 
   @Test
