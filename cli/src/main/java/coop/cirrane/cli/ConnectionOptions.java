@@ -45,19 +45,26 @@ public final class ConnectionOptions {
     return Optional.ofNullable(caFile);
   }
 
-  /** Parses the value of every {@link URI} option. */
-  static URI parseNodeUrl(String text) throws URISyntaxException {
-    if (!text.matches("https?://.+")) {
+  /** Parses the value of every {@link URI} option. No error repeats it: it can hold a password. */
+  static URI parseNodeUrl(String text) {
+    // A password can hold any delimiter of a URL, so the parsed authority can lack the '@'.
+    if (text.contains("@")) {
       throw new TypeConversionException(
-          "expected a URL such as http://127.0.0.1:7401, got '" + text + "'");
+          "the URL has a user name or a password, which Cirrane does not send; remove the part up to '@'");
     }
-    URI url = new URI(text);
+    if (!text.matches("https?://.+")) {
+      throw new TypeConversionException("expected a URL such as http://127.0.0.1:7401");
+    }
     try {
-      Urls.checkServerUrl(text, url);
+      URI url = new URI(text);
+      Urls.checkServerUrl("the URL", url);
+      return url;
+    } catch (URISyntaxException e) {
+      throw new TypeConversionException(
+          "the URL is invalid at index " + e.getIndex() + ": " + e.getReason());
     } catch (IllegalArgumentException e) {
       throw new TypeConversionException(e.getMessage());
     }
-    return url;
   }
 
   public List<URI> getNodeUrls() {

@@ -38,6 +38,9 @@ record ErrorReporter(boolean isJson)
   @Override
   public int handleExecutionException(
       Exception exception, CommandLine command, ParseResult parseResult) {
+    if (TemporaryDirectory.hasAbortedCommand()) {
+      return ExitCode.UNAVAILABLE;
+    }
     Throwable cause = exception;
     String context = "";
     while ((cause instanceof ExecutionException

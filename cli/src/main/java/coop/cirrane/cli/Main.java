@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableMap;
 import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -136,6 +137,7 @@ public final class Main {
         .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(Duration.class, DurationConverter::parseDuration)
         .registerConverter(URI.class, ConnectionOptions::parseNodeUrl)
+        .registerConverter(Path.class, LocalPaths::parsePath)
         .setParameterExceptionHandler(errorReporter)
         .setExecutionExceptionHandler(errorReporter);
     int exitCode;

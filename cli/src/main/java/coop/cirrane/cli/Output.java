@@ -42,6 +42,9 @@ public final class Output {
    * of objects as a table.
    */
   public void printResult(JsonNode result) {
+    if (TemporaryDirectory.hasAbortedCommand()) {
+      return;
+    }
     if (isJson()) {
       printJson(result.toPrettyString());
     } else {

@@ -12,7 +12,7 @@ import picocli.CommandLine.TypeConversionException;
 public final class OutputFileConverter implements ITypeConverter<Path> {
   @Override
   public Path convert(String text) throws IOException {
-    Path file = Path.of(text);
+    Path file = LocalPaths.parsePath(text);
     if (Files.isDirectory(file) || !isWritable(file)) {
       throw new TypeConversionException(
           "expected a writable file in an existing directory, got " + file);

@@ -1,6 +1,7 @@
 package coop.cirrane.cli.member;
 
 import coop.cirrane.cli.ClientSession;
+import coop.cirrane.cli.FilterNames;
 import coop.cirrane.client.EntryQuery;
 import coop.cirrane.core.entry.Outcome;
 import org.jspecify.annotations.Nullable;
@@ -27,9 +28,8 @@ public final class FilterOptions {
   private @Nullable Outcome outcome;
 
   public EntryQuery toQuery(ClientSession session) {
-    if (type != null) {
-      session.checkType(type);
-    }
-    return new EntryQuery(0, 1, false, memberId, type, key, outcome);
+    EntryQuery query = new EntryQuery(0, 1, false, memberId, type, key, outcome);
+    FilterNames.checkNames(query, session.getGenesis(), session.getClient(), session.getTimeout());
+    return query;
   }
 }

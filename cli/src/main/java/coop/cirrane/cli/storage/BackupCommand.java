@@ -7,6 +7,7 @@ import coop.cirrane.cli.CommandException;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.GenesisOption;
 import coop.cirrane.cli.Output;
+import coop.cirrane.cli.TemporaryDirectory;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.receipt.VerificationException;
 import coop.cirrane.node.audit.ArchiveWriter;
@@ -52,7 +53,10 @@ public final class BackupCommand implements Callable<Integer> {
         "%s is not a node's data directory",
         dataDirectory);
     ObjectNode result = Output.createObject();
-    try (ArchiveWriter writer = new ArchiveWriter(backupDirectory, genesis.ledgerId())) {
+    try (ArchiveWriter writer = new ArchiveWriter(backupDirectory, genesis.ledgerId());
+        var _ =
+            TemporaryDirectory.deleteOnSignal(
+                backupDirectory.resolve(ArchiveWriter.STAGING_DIRECTORY))) {
       long firstHeight = writer.getNextHeight();
       writer.copyFrom(dataDirectory);
       VerificationException.check(

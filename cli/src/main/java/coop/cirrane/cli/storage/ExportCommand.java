@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import coop.cirrane.cli.ExitCode;
+import coop.cirrane.cli.FilterNames;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.PeriodOptions;
+import coop.cirrane.cli.TemporaryDirectory;
 import coop.cirrane.client.EntryQuery;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.EntryBallots;
@@ -28,7 +30,6 @@ import coop.cirrane.node.audit.ArchiveWriter;
 import coop.cirrane.node.audit.Auditor;
 import coop.cirrane.node.audit.LedgerCopy;
 import coop.cirrane.node.disk.DurableFiles;
-import coop.cirrane.node.storage.LedgerStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
@@ -38,7 +39,6 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -107,6 +107,8 @@ public final class ExportCommand implements Callable<Integer> {
   private boolean hasBallots;
 
   private long writtenCount;
+  private @Nullable Epoch lastEpoch;
+  private boolean hasMember;
 
   @Override
   public Integer call() throws IOException {
@@ -136,7 +138,7 @@ public final class ExportCommand implements Callable<Integer> {
     Path staging =
         Files.createTempDirectory(
             requireNonNull(outputPath.toAbsolutePath().getParent()), ".export");
-    try {
+    try (var _ = new TemporaryDirectory(staging)) {
       Path stagedPath = staging.resolve("output");
       if (source.findDataDirectory().isEmpty()
           && (hasBallots || !query.period().equals(TimeRange.ALL))) {
@@ -171,8 +173,6 @@ public final class ExportCommand implements Callable<Integer> {
             publishFile(stagedPath);
             return report;
           });
-    } finally {
-      LedgerStorage.deleteDirectory(staging);
     }
   }
 
@@ -225,22 +225,32 @@ public final class ExportCommand implements Callable<Integer> {
 
   private Auditor.Report visitChain(Genesis genesis, BiConsumer<ProvenEntry, Epoch> visitor)
       throws IOException {
-    AtomicReference<Epoch> lastEpoch = new AtomicReference<>(Epoch.createFirst(genesis));
+    addNames(Epoch.createFirst(genesis));
     Auditor.Report report =
         source.auditAll(
             genesis,
             output,
             (executed, _) -> {
-              lastEpoch.set(executed.epoch());
+              addNames(executed.epoch());
               visitBlock(executed, visitor);
             });
-    checkType(requireNonNull(lastEpoch.get()));
+    checkNames();
     return report;
   }
 
-  private void checkType(Epoch lastEpoch) {
+  private void addNames(Epoch epoch) {
+    if (lastEpoch == null || lastEpoch.number() != epoch.number()) {
+      lastEpoch = epoch;
+      hasMember |= memberId != null && epoch.snapshot().findMember(memberId).isPresent();
+    }
+  }
+
+  private void checkNames() {
     if (type != null) {
-      lastEpoch.getType(type);
+      requireNonNull(lastEpoch).getType(type);
+    }
+    if (memberId != null) {
+      FilterNames.checkMember(memberId, hasMember);
     }
   }
 
@@ -264,16 +274,14 @@ public final class ExportCommand implements Callable<Integer> {
       Genesis genesis, Path directory, EntryQuery query, BiConsumer<ProvenEntry, Epoch> visitor)
       throws IOException {
     try (LedgerCopy copy = new LedgerCopy(genesis, NativeSignatureScheme.INSTANCE, directory)) {
+      addNames(Epoch.createFirst(genesis));
       Auditor.Report report =
           copy.auditBlocks(
               source.findDataDirectory().orElseThrow(),
               NativeSignatureScheme.INSTANCE,
-              new AuditProgress(output));
+              new AuditProgress(output).andThen((executed, _) -> addNames(executed.epoch())));
+      checkNames();
       LedgerArchive archive = copy.getArchive();
-      archive
-          .findLatestHead()
-          .flatMap(head -> archive.findEpoch(head.header().epoch()))
-          .ifPresent(this::checkType);
       EntryFilter filter = new EntryFilter(null, memberId, type, key, outcome);
       long endIndex = Math.min(toIndex, archive.findFirstIndexAt(query.period().untilMs()));
       OptionalLong nextIndex =

@@ -8,6 +8,7 @@ import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.GenesisOption;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.OutputFileConverter;
+import coop.cirrane.cli.TemporaryDirectory;
 import coop.cirrane.cli.proof.HeadFiles;
 import coop.cirrane.cli.proof.VerifyCommand;
 import coop.cirrane.core.api.ReceiptFile;
@@ -26,6 +27,7 @@ import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.node.audit.LedgerCopy;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -163,8 +165,12 @@ public final class ExtractCommand {
         source.headFile == null
             ? Optional.empty()
             : Optional.of(HeadFiles.read(source.headFile).head());
-    try (LedgerCopy copy =
-        new LedgerCopy(genesis, NativeSignatureScheme.INSTANCE, source.cacheDirectory)) {
+    Path copyDirectory =
+        source.cacheDirectory != null
+            ? source.cacheDirectory
+            : Files.createTempDirectory("cirrane-copy");
+    try (var _ = source.cacheDirectory == null ? new TemporaryDirectory(copyDirectory) : null;
+        LedgerCopy copy = new LedgerCopy(genesis, NativeSignatureScheme.INSTANCE, copyDirectory)) {
       copy.addBlocks(source.dataDirectory, new AuditProgress(output));
       LedgerArchive archive = copy.getArchive();
       Head head =

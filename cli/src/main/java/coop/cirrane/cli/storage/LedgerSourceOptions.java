@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.EntryPages;
+import coop.cirrane.cli.FilterNames;
 import coop.cirrane.cli.GenesisOption;
 import coop.cirrane.cli.Output;
 import coop.cirrane.client.CirraneClient;
@@ -86,9 +87,7 @@ final class LedgerSourceOptions {
       Genesis genesis, EntryQuery query, long endIndex, BiConsumer<ProvenEntry, Epoch> visitor) {
     try (ClientContext context = createContext(genesis);
         CirraneClient client = new CirraneClient(context, nodeUrls)) {
-      if (query.type() != null && genesis.findType(query.type()).isEmpty()) {
-        ClientSession.await(client.getCurrentEpoch(timeout)).getType(query.type());
-      }
+      FilterNames.checkNames(query, genesis, client, timeout);
       HeadResponse head = ClientSession.await(client.getHead(timeout));
       EntryPages.visitEntries(
           client, query, Math.min(endIndex, head.ledgerSize()), timeout, visitor);

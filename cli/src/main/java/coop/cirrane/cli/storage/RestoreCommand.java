@@ -2,6 +2,7 @@ package coop.cirrane.cli.storage;
 
 import coop.cirrane.cli.GenesisOption;
 import coop.cirrane.cli.Output;
+import coop.cirrane.cli.TemporaryDirectory;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.node.audit.LedgerRestorer;
@@ -40,7 +41,10 @@ public final class RestoreCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Genesis genesis = genesisOption.readGenesis();
-    try (DataDirectory locked = DataDirectory.lock(dataDirectory)) {
+    try (DataDirectory locked = DataDirectory.lock(dataDirectory);
+        var _ =
+            TemporaryDirectory.deleteOnSignal(
+                dataDirectory.resolve(LedgerRestorer.STAGING_DIRECTORY))) {
       return AuditCommand.runAudit(
           output,
           () ->

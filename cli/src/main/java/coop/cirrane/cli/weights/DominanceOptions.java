@@ -1,5 +1,7 @@
 package coop.cirrane.cli.weights;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import coop.cirrane.core.epoch.NodeInfo;
@@ -28,12 +30,23 @@ public final class DominanceOptions {
 
   /** Returns one message per dominant member of {@code snapshot} that is not accepted. */
   public List<String> listErrors(Snapshot snapshot) {
+    checkAcceptedMembers(List.of(snapshot));
     return listErrors(describeDominant(snapshot, _ -> true));
   }
 
   /** Returns the {@link #listWarnings} of the members that are not accepted. */
   public List<String> listErrors(Snapshot current, List<List<KeyChange>> changesByProposal) {
+    checkAcceptedMembers(applyProposals(current, changesByProposal));
     return listErrors(describeGrowth(current, changesByProposal));
+  }
+
+  private void checkAcceptedMembers(List<Snapshot> snapshots) {
+    for (String memberId : acceptedMemberIds) {
+      checkArgument(
+          snapshots.stream().anyMatch(snapshot -> snapshot.findMember(memberId).isPresent()),
+          "--accept-dominant-member \"%s\" is no member",
+          memberId);
+    }
   }
 
   /**

@@ -28,6 +28,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A proxy of node 0 that drops the WebSocket upgrade, and applies a fault to each request. */
@@ -63,6 +64,8 @@ final class FaultyNode implements AutoCloseable {
   private final Map<String, Answer> answersByTarget = new ConcurrentHashMap<>();
   private final Map<String, Consumer<ObjectNode>> editsByPath = new ConcurrentHashMap<>();
   private final AtomicInteger receiptRequestCount = new AtomicInteger();
+  private final AtomicInteger submissionCount = new AtomicInteger();
+  private volatile Predicate<String> isRateLimited = _ -> false;
   private volatile Runnable beforeRequest = () -> {};
   private volatile int slowByteCount;
   private volatile boolean isHeadUnavailable;
@@ -84,6 +87,15 @@ final class FaultyNode implements AutoCloseable {
 
   int countReceiptRequests() {
     return receiptRequestCount.get();
+  }
+
+  int countSubmissions() {
+    return submissionCount.get();
+  }
+
+  /** Answers the selected targets with a proxy's error page, and does not count them. */
+  void limitRate(Predicate<String> newIsRateLimited) {
+    isRateLimited = newIsRateLimited;
   }
 
   void setFault(Fault newFault) {
@@ -139,6 +151,12 @@ final class FaultyNode implements AutoCloseable {
     String target = exchange.getRequestURI().toString();
     if (target.equals(ApiLimits.STREAM_PATH)) {
       return forwardRequest(exchange, body);
+    }
+    if (isRateLimited.test(target)) {
+      return new Answer(429, "<html>Too Many Requests</html>".getBytes(StandardCharsets.UTF_8));
+    }
+    if (target.equals("/v1/proposals")) {
+      submissionCount.incrementAndGet();
     }
     if (target.contains("/receipt")) {
       receiptRequestCount.incrementAndGet();

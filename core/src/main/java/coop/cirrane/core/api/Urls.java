@@ -12,6 +12,10 @@ public final class Urls {
   /** Throws {@link IllegalArgumentException} unless an HTTP client can connect to {@code url}. */
   public static void checkServerUrl(String name, URI url) {
     checkArgument(
+        !String.valueOf(url.getRawAuthority()).contains("@"),
+        "%s must have a host and no user information",
+        name);
+    checkArgument(
         url.getHost() != null || !String.valueOf(url.getRawAuthority()).contains("_"),
         "%s has an underscore in its host name, which RFC 1123 does not allow; use an alias without one, or an IP address",
         name);

@@ -29,7 +29,7 @@ import java.util.Optional;
  * original once it is sealed, so the archive is readable during a write and after a crash.
  */
 public final class ArchiveWriter implements Closeable {
-  private static final String STAGING_DIRECTORY = "staging.tmp";
+  public static final String STAGING_DIRECTORY = "staging.tmp";
 
   private final Path directory;
   private final FileChannel lockFile;

@@ -13,10 +13,8 @@ import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.node.storage.LedgerStorage;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An indexed copy of the blocks of a backup, an archive or a data directory, which it only reads.
@@ -28,17 +26,9 @@ public final class LedgerCopy implements Closeable {
 
   private final Digest ledgerId;
   private final LedgerStorage storage;
-  private final @Nullable Path temporaryDirectory;
 
-  /**
-   * @param cacheDirectory keeps the copy, so that the next one adds only new blocks; null for a
-   *     temporary directory
-   */
-  public LedgerCopy(Genesis genesis, SignatureScheme scheme, @Nullable Path cacheDirectory)
-      throws IOException {
-    Path directory =
-        cacheDirectory == null ? Files.createTempDirectory("cirrane-copy") : cacheDirectory;
-    temporaryDirectory = cacheDirectory == null ? directory : null;
+  /** The copy stays in {@code directory}, so that the next one there adds only new blocks. */
+  public LedgerCopy(Genesis genesis, SignatureScheme scheme, Path directory) throws IOException {
     ledgerId = genesis.ledgerId();
     storage = LedgerStorage.open(directory.resolve(SUBDIRECTORY), genesis, scheme, _ -> {});
   }
@@ -97,12 +87,6 @@ public final class LedgerCopy implements Closeable {
 
   @Override
   public void close() throws IOException {
-    try {
-      storage.close();
-    } finally {
-      if (temporaryDirectory != null) {
-        LedgerStorage.deleteDirectory(temporaryDirectory);
-      }
-    }
+    storage.close();
   }
 }

@@ -18,6 +18,8 @@ import java.util.function.BiConsumer;
  * Builds a node's ledger from an archive under a full audit. It never touches the signing journal.
  */
 public final class LedgerRestorer {
+  public static final String STAGING_DIRECTORY = "restore.tmp";
+
   private LedgerRestorer() {}
 
   /** Leaves {@code dataDirectory} without a ledger if it fails or is killed. */
@@ -36,7 +38,7 @@ public final class LedgerRestorer {
           dataDirectory.resolve(name),
           String.join(" and ", names));
     }
-    Path staging = dataDirectory.resolve("restore.tmp");
+    Path staging = dataDirectory.resolve(STAGING_DIRECTORY);
     LedgerStorage.deleteDirectory(staging);
     try {
       Auditor.Report report;

@@ -6,6 +6,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
+import coop.cirrane.cli.TemporaryDirectory;
 import coop.cirrane.cli.weights.WeightTable;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.ClientContext;
@@ -85,7 +86,7 @@ final class DemoCommand implements Callable<Integer> {
       throws IOException, InterruptedException, TimeoutException {
     List<DevnetNode> nodes = devnet.readNodes();
     Supervisor supervisor = new Supervisor(devnet, new StateDirectory(devnet.getDirectory()));
-    Thread shutdownHook = new Thread(() -> killNodes(supervisor, nodes));
+    Thread shutdownHook = new Thread(() -> abortDemo(devnet, supervisor, nodes));
     Runtime.getRuntime().addShutdownHook(shutdownHook);
     try (NodeProber prober = new NodeProber(devnet.readGenesis())) {
       output.printProgress(
@@ -153,9 +154,12 @@ final class DemoCommand implements Callable<Integer> {
         .setAll(summary.remove(List.of("reason", "key_version", "abstain_weight")));
   }
 
-  private void killNodes(Supervisor supervisor, List<DevnetNode> nodes) {
+  private void abortDemo(Devnet devnet, Supervisor supervisor, List<DevnetNode> nodes) {
     try {
       supervisor.signalNodes(NodeProcess.Signal.KILL, nodes);
+      if (keptDirectory == null) {
+        TemporaryDirectory.deleteAtomically(devnet.getDirectory());
+      }
     } catch (IOException | InterruptedException e) {
       output.printProgress("cirrane: stopping the nodes failed: " + e);
     }

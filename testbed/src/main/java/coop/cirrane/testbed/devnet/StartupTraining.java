@@ -4,10 +4,9 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ObjectArrays;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Main;
+import coop.cirrane.cli.TemporaryDirectory;
 import coop.cirrane.cli.weights.WeightTable;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.node.CirraneNode;
@@ -51,7 +50,8 @@ public final class StartupTraining {
   public static void main(String[] arguments) throws IOException, InterruptedException {
     RecordedNode.loadClasses("coop\\.cirrane\\..*");
     Path directory = Files.createTempDirectory("cirrane-training-");
-    try (Resources ports = new Resources()) {
+    try (var _ = new TemporaryDirectory(directory);
+        Resources ports = new Resources()) {
       Devnet devnet = createNetwork(directory, ports);
       List<DevnetNode> nodes = devnet.readNodes();
       Process recordedNode =
@@ -68,8 +68,6 @@ public final class StartupTraining {
         recordedNode.getOutputStream().close();
         recordedNode.waitFor();
       }
-    } finally {
-      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
     System.exit(ExitCode.SUCCESS);
   }

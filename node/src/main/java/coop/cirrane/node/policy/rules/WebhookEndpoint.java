@@ -32,8 +32,6 @@ public record WebhookEndpoint(
 
   public WebhookEndpoint {
     Urls.checkServerUrl("webhook.url", url);
-    checkArgument(
-        url.getUserInfo() == null, "webhook.url must have a host and no user information");
     // Whoever can alter the response casts this node's ballots.
     Urls.checkConfidential("webhook.url", url);
     checkArgument(

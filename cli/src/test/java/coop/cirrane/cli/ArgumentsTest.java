@@ -1,0 +1,55 @@
+package coop.cirrane.cli;
+
+import static coop.cirrane.cli.CommandResult.runCommand;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every command here fails before it contacts a node or writes a file. */
+class ArgumentsTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "s3://archive/cirrane",
+        "user@nas:/srv",
+        "nas:backups",
+        "C:\\backup",
+        "~/backup",
+        "-"
+      })
+  void refusesALocationThatIsNoLocalPath(String location) {
+    for (String command :
+        List.of(
+            "backup --data-dir=data --genesis=missing.json --output=",
+            "restore --from=backup --genesis=missing.json --data-dir=",
+            "head --node=http://127.0.0.1:7401 --genesis=missing.json --output=",
+            "submit rows --node=http://127.0.0.1:7401 --genesis=missing.json --receipt-dir=",
+            "ballots list --node=http://127.0.0.1:7401 --genesis=missing.json --token-file=",
+            "extract head --data-dir=data --genesis=missing.json --output=head --cache-dir=")) {
+      runCommand(List.of((command + location).split(" ", -1)))
+          .assertBadInput("expected a local path");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"./s3:/weights", "weights-2027-04-01T12:30:00", "a/b:c", "~weights"})
+  void acceptsALocalPathWithAColonOrATilde(String path) {
+    runCommand("weights", "analyze", path).assertBadInput("no such file");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"secret", "a secret", "secret,more", "1/secret", "1#secret", "secret_%"})
+  void refusesAPasswordInAUrlWithoutRepeatingIt(String password) {
+    for (String command : List.of("head", "audit")) {
+      CommandResult result =
+          runCommand(
+              command,
+              "--genesis=missing.json",
+              "--node=http://localhost:" + password + "@127.0.0.1:7401");
+      result.assertBadInput("--node");
+      assertFalse(result.toString().contains("secret"), result.toString());
+    }
+  }
+}
