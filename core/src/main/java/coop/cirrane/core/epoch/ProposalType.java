@@ -48,6 +48,16 @@ public record ProposalType(String name, int thresholdPercent) implements Encodab
     };
   }
 
+  /** Returns whether one of {@code typeNames} {@link #isGovernance edits the snapshot}. */
+  public static boolean hasGovernance(List<String> typeNames, int rulesVersion) {
+    for (int index = 0; index < typeNames.size(); index++) {
+      if (isGovernance(typeNames.get(index), rulesVersion)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns whether its keys name settings of the snapshot, which other keys can override. */
   public static boolean isSetting(String typeName) {
     return typeName.equals(WEIGHT_CHANGE) || typeName.equals(CHARTER_CHANGE);

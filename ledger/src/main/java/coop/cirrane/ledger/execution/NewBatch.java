@@ -3,7 +3,6 @@ package coop.cirrane.ledger.execution;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.epoch.ProposalType;
-import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.LedgerLimits;
 import coop.cirrane.ledger.Rejection;
@@ -92,7 +91,8 @@ final class NewBatch {
             || furtherChangeCount + furtherCount > LedgerLimits.MAX_FURTHER_CHANGES_PER_BATCH)) {
       return Optional.of("the batch is too full for the bytes or the changes of the proposal");
     }
-    boolean isGovernance = isGovernance(signed.proposal());
+    boolean isGovernance =
+        ProposalType.hasGovernance(signed.proposal().types(), parent.epoch().rulesVersion());
     if (isGovernance && governanceCount == LedgerLimits.MAX_GOVERNANCE_PROPOSALS_PER_BLOCK) {
       return Optional.of("the block holds MAX_GOVERNANCE_PROPOSALS_PER_BLOCK governance proposals");
     }
@@ -111,15 +111,6 @@ final class NewBatch {
     furtherChangeCount += furtherCount;
     governanceCount += isGovernance ? 1 : 0;
     return Optional.empty();
-  }
-
-  private boolean isGovernance(Proposal proposal) {
-    for (String type : proposal.types()) {
-      if (ProposalType.isGovernance(type, parent.epoch().rulesVersion())) {
-        return true;
-      }
-    }
-    return false;
   }
 
   List<SignedProposal> getAddedProposals() {

@@ -1,12 +1,9 @@
 package coop.cirrane.ledger.state;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Iterators;
 import coop.cirrane.core.api.QuotaStatus;
 import coop.cirrane.core.block.BlockHeader;
-import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
@@ -94,16 +91,7 @@ public final class ChainState implements LedgerState {
     }
     BlockHeader header = tip.get().header();
     StateRoot root = tip.get().root();
-    byte[] snapshotRow = context.table.getState(StateKeys.forSnapshot());
-    Snapshot snapshot =
-        snapshotRow == null ? genesis.snapshot() : ByteReader.decode(snapshotRow, Snapshot::read);
-    checkState(
-        snapshot
-            .hash()
-            .equals(header.closesEpoch() ? header.nextSnapshotHash() : header.snapshotHash()),
-        "the state at height %s does not belong to this genesis file, or its snapshot is corrupt",
-        header.height());
-    Epoch epoch = new Epoch(genesis, snapshot);
+    Epoch epoch = tip.get().loadEpoch(genesis, context.table);
     context.finalizedHeight = header.height();
     Overlay overlay = new Overlay(context, header.height(), epoch, null);
     List<BatchSummary> stored = readBatches(context, context.table, header);

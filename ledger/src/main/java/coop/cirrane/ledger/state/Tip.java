@@ -1,11 +1,15 @@
 package coop.cirrane.ledger.state;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Encodable;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.ledger.table.OpenedId;
 import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.ledger.table.StateKeys;
@@ -36,6 +40,19 @@ public record Tip(BlockHeader header, StateRoot root) implements Encodable {
         "state root does not match stateHash at height %s",
         tip.header.height());
     return tip;
+  }
+
+  /** Returns the epoch of the next block, given the rows of this tip's state. */
+  public Epoch loadEpoch(Genesis genesis, StateReader table) {
+    byte[] row = table.getState(StateKeys.forSnapshot());
+    Snapshot snapshot = row == null ? genesis.snapshot() : ByteReader.decode(row, Snapshot::read);
+    checkState(
+        snapshot
+            .hash()
+            .equals(header.closesEpoch() ? header.nextSnapshotHash() : header.snapshotHash()),
+        "the state at height %s does not belong to this genesis file, or its snapshot is corrupt",
+        header.height());
+    return new Epoch(genesis, snapshot);
   }
 
   /** Returns the writes of this tip's block: its hashed rows, and what follows from them. */

@@ -1,0 +1,51 @@
+package coop.cirrane.ledger.engine;
+
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.SnapshotChange;
+import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.AppliedBlock;
+import coop.cirrane.ledger.PackedBatch;
+import coop.cirrane.ledger.page.PageLayout;
+import coop.cirrane.ledger.table.MerkleNode;
+import coop.cirrane.ledger.table.StateChange;
+import java.util.List;
+
+/**
+ * A valid block of rules version 4 with its effects. Tail blocks are never executed.
+ *
+ * @param decisions the decisions among {@code entries}, in order
+ * @param evidence the evidence that the offenses and conflicts among {@code entries} name
+ * @param votedPages the pages on which the block records a ballot, by number
+ * @param ballotCount the ballots that it records
+ * @param load that of the pages of its inputs: about the memory that it holds until it is final
+ * @param headerLogNodes the subtrees of the header log that it completes, in post-order
+ */
+public record BlockOutcome(
+    Block block,
+    Epoch epoch,
+    EngineState state,
+    List<Entry> entries,
+    List<Decided> decisions,
+    List<Evidence> evidence,
+    List<PageLayout> votedPages,
+    long ballotCount,
+    long load,
+    List<MerkleNode> merkleNodes,
+    List<MerkleNode> headerLogNodes,
+    List<SnapshotChange> snapshotChanges,
+    List<StateChange> stateChanges)
+    implements AppliedBlock {
+  /** A decision, and the batch from which its proposal can be read. */
+  public record Decided(Entry entry, PackedBatch batch) {
+    public Entry.Decision decision() {
+      return (Entry.Decision) entry.content();
+    }
+
+    public SignedProposal getProposal() {
+      return batch.getProposal(decision().position());
+    }
+  }
+}

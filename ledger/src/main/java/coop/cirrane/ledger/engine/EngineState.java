@@ -1,0 +1,316 @@
+package coop.cirrane.ledger.engine;
+
+import coop.cirrane.core.api.QuotaStatus;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.NumberedWithdrawal;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.range.RangeRecord;
+import coop.cirrane.core.vote.Views;
+import coop.cirrane.ledger.Rejection;
+import coop.cirrane.ledger.governance.PendingChanges;
+import coop.cirrane.ledger.page.PageEditor;
+import coop.cirrane.ledger.page.PageEdits;
+import coop.cirrane.ledger.page.PageTable;
+import coop.cirrane.ledger.page.PageView;
+import coop.cirrane.ledger.quota.OpenUsage;
+import coop.cirrane.ledger.state.Admissions;
+import coop.cirrane.ledger.state.Overlay;
+import coop.cirrane.ledger.state.ProposalRules;
+import coop.cirrane.ledger.state.StateContext;
+import coop.cirrane.ledger.state.StateRoot;
+import coop.cirrane.ledger.table.EngineKeys;
+import coop.cirrane.ledger.table.KeyValue;
+import coop.cirrane.ledger.table.OpenedId;
+import coop.cirrane.ledger.values.ValueMap;
+import coop.cirrane.ledger.voter.Voters;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state after one block, which need not be final. Its contents never change. It is valid on the
+ * engine's thread while the block is the finalized tip or a descendant of it.
+ */
+public final class EngineState {
+  /** How far {@link #hasDueExpiry} looks ahead, so that a later call needs no scan. */
+  private static final long EXPIRY_LOOKAHEAD_MS = 1_000;
+
+  final StateContext context;
+  final Overlay overlay;
+  final StateRoot root;
+  final PageTable pages;
+
+  private final @Nullable BlockHeader header;
+  private final Digest blockHash;
+  private final Epoch epoch;
+  private final Voters voters;
+  private final ValueMap values;
+
+  /** Read on first use, and never changed or charged. */
+  private @Nullable ChainRow chainRow;
+
+  private @Nullable DecisionCursors cursors;
+  private @Nullable Admissions admissions;
+
+  /** No open proposal has an earlier deadline. */
+  private long minDeadlineMs;
+
+  EngineState(
+      StateContext context,
+      Overlay overlay,
+      @Nullable BlockHeader header,
+      Epoch epoch,
+      StateRoot root,
+      PageTable pages,
+      Voters voters,
+      ValueMap values) {
+    this.context = context;
+    this.overlay = overlay;
+    this.header = header;
+    this.epoch = epoch;
+    this.root = root;
+    this.pages = pages;
+    this.voters = voters;
+    this.values = values;
+    blockHash = header == null ? context.genesis.ledgerId() : header.computeHash();
+  }
+
+  /** Returns the epoch of the next block: after a boundary block, the next epoch. */
+  public Epoch epoch() {
+    return epoch;
+  }
+
+  /** Returns empty at height 0. */
+  public Optional<BlockHeader> findHeader() {
+    return Optional.ofNullable(header);
+  }
+
+  public long height() {
+    return header == null ? 0 : header.height();
+  }
+
+  /** Returns the block's hash, or the ledger ID at height 0. */
+  public Digest blockHash() {
+    return blockHash;
+  }
+
+  /** Returns the block's view, or {@link Views#BASE_VIEW} if {@link #epoch} has no block yet. */
+  public long view() {
+    return header == null || header.closesEpoch() ? Views.BASE_VIEW : header.view();
+  }
+
+  public long timestampMs() {
+    return header == null ? 0 : header.timestampMs();
+  }
+
+  public long ledgerSize() {
+    return root.entries().size();
+  }
+
+  /** Returns the number that the next opened proposal gets. */
+  public long nextNumber() {
+    return header == null || needsConversion()
+        ? 0
+        : header.extension().orElseThrow().firstProposalNumber() + header.batchSize();
+  }
+
+  public Voters voters() {
+    return voters;
+  }
+
+  public ValueMap values() {
+    return values;
+  }
+
+  /** Returns whether the next block is the first after an upgrade, which has no inputs. */
+  public boolean needsConversion() {
+    return header != null && header.extension().isEmpty();
+  }
+
+  /** Returns whether a passed change makes the next block a boundary. */
+  public boolean isBoundaryDue() {
+    return !root.pendingChanges().isEmpty();
+  }
+
+  /** Returns whether the next block is due without any input. */
+  public boolean hasQueuedWork() {
+    return isBoundaryDue() || getCursors().hasWork() || getChainRow().conversionKey().isPresent();
+  }
+
+  /** Returns whether an open proposal's deadline is before {@code timestampMs}. */
+  public boolean hasDueExpiry(long timestampMs) {
+    if (minDeadlineMs < timestampMs) {
+      long endMs = timestampMs + EXPIRY_LOOKAHEAD_MS;
+      List<byte[]> keys =
+          EngineKeys.listKeys(
+              overlay,
+              EngineKeys.EXPIRY.createKey(Math.max(minDeadlineMs, getCursors().expiryFloorMs)),
+              EngineKeys.EXPIRY.createKey(endMs),
+              1);
+      minDeadlineMs = keys.isEmpty() ? endMs : EngineKeys.readNumber(keys.getFirst(), 0);
+    }
+    return minDeadlineMs < timestampMs;
+  }
+
+  /** Returns a copy of the passed changes that the next boundary applies, for any one thread. */
+  public PendingChanges copyPendingChanges() {
+    return new PendingChanges(epoch.snapshot(), root.pendingChanges(), context.scheme);
+  }
+
+  /** Returns the page that holds {@code number}, or else the next one. */
+  public Optional<PageView> findPage(long number) {
+    return pages.findPage(number, timestampMs());
+  }
+
+  /** Returns the pages with an open proposal that end at or above {@code fromNumber}, in order. */
+  public List<PageView> listOpenPages(long fromNumber, int maxCount) {
+    return pages.listOpenLastNumbers(fromNumber, Long.MAX_VALUE, maxCount).stream()
+        .map(lastNumber -> findPage(lastNumber).orElseThrow())
+        .toList();
+  }
+
+  public int getOpenProposalCount() {
+    return pages.usage().getTotalProposalCount();
+  }
+
+  /** Returns the height of the oldest block that the state still reads, or else its own. */
+  public long getOldestReferencedHeight() {
+    return Math.min(
+        findPage(0).map(page -> page.batch().openingHeader().height()).orElse(height()),
+        pages.findFirstReplayedHeight().orElse(height()));
+  }
+
+  /** Returns why a block with {@code timestampMs} cannot open the proposal. Checks no signature. */
+  public Optional<Rejection> checkProposal(SignedProposal proposal, long timestampMs) {
+    long blockTimeMs = Math.max(timestampMs, timestampMs());
+    return ProposalRules.checkProposal(epoch, overlay, proposal, blockTimeMs)
+        .or(() -> getAdmissions().checkProposal(proposal, blockTimeMs));
+  }
+
+  /** Returns whether the chain holds the proposal, provided that its deadline has not passed. */
+  public boolean containsProposal(SignedProposal proposal) {
+    return overlay.hasOpened(OpenedId.of(proposal));
+  }
+
+  public QuotaStatus getQuotaStatus(long timestampMs) {
+    return getAdmissions().createStatus(Math.max(timestampMs, timestampMs()));
+  }
+
+  /**
+   * Returns why a block with {@code timestampMs} gains nothing from the record, whatever the
+   * signers' tokens and its other inputs. Checks no signature, and can read cold tallies.
+   */
+  public Optional<RecordRefusal> checkRecord(RangeRecord record, long timestampMs) {
+    ResolvedRecord resolved =
+        new ResolvedRecord(
+            this, new PageEdits(pages, height() + 1, Math.max(timestampMs, timestampMs())), record);
+    if (resolved.findRefusal() != null) {
+      return Optional.of(resolved.findRefusal());
+    }
+    EvidenceLog evidenceLog = new EvidenceLog(this, overlay);
+    for (int nodeIndex : resolved.nodeIndexes) {
+      if (resolved.findGain(nodeIndex) != PageEditor.Gain.NONE) {
+        return Optional.empty();
+      }
+      long number = resolved.findContradiction(nodeIndex);
+      if (number >= 0 && evidenceLog.isNewContradiction(nodeIndex, number)) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(RecordRefusal.NOTHING_NEW);
+  }
+
+  /** Returns how long after {@code timestampMs} the node has a token, or a value up to 0. */
+  public long getTokenWaitMs(TokenBucket bucket, int nodeIndex, long timestampMs) {
+    return bucket.load(overlay, epoch.snapshot(), timestampMs).getWaitMs(nodeIndex);
+  }
+
+  /** Returns why a block with {@code timestampMs} cannot hold the input. Checks no signature. */
+  public Optional<Rejection> checkWithdrawal(NumberedWithdrawal input, long timestampMs) {
+    long blockTimeMs = Math.max(timestampMs, timestampMs());
+    return checkWithdrawal(
+        new PageEdits(pages, height() + 1, blockTimeMs).findContainingPage(input.proposalNumber()),
+        input,
+        blockTimeMs);
+  }
+
+  Optional<Rejection> checkWithdrawal(
+      @Nullable PageEditor page, NumberedWithdrawal input, long timestampMs) {
+    Digest proposalId = input.withdrawal().proposalId();
+    int position = page == null ? 0 : (int) (input.proposalNumber() - page.layout().firstNumber());
+    if (page == null
+        || !page.isOpen(position)
+        || !page.batch().getId(position).equals(proposalId)) {
+      return ProposalRules.reject(Rejection.Code.NOT_OPEN, "proposal %s is not open", proposalId);
+    }
+    if (page.layout().getDeadlineMs(position) < timestampMs) {
+      return ProposalRules.reject(
+          Rejection.Code.NOT_OPEN, "the deadline of proposal %s has passed", proposalId);
+    }
+    if (page.isWithdrawn(position)) {
+      return ProposalRules.reject(
+          Rejection.Code.DUPLICATE, "the chain already holds a withdrawal of %s", proposalId);
+    }
+    return ProposalRules.checkWithdrawalKey(
+        epoch,
+        overlay,
+        input.withdrawal(),
+        page.batch().getTerms().getCategory(position).memberId(),
+        page.batch().openingHeader().epoch());
+  }
+
+  /** Returns whether the next block can hold the evidence. Checks no signature. */
+  public boolean isNewEvidence(Evidence evidence) {
+    return new EvidenceLog(this, overlay).isNew(evidence);
+  }
+
+  /** Returns whether the node that has or last had this ID has an offense. Conflicts are none. */
+  public boolean hasOffense(String nodeId) {
+    return context.offenders.hasOffense(epoch, overlay, nodeId);
+  }
+
+  /** Returns the highest version of a key, which may not be in force yet. */
+  public Optional<KeyValue> findValue(String type, String key) {
+    return values
+        .findLatest(type, key)
+        .or(
+            () ->
+                getChainRow()
+                    .conversionKey()
+                    .flatMap(_ -> KeyValue.findInTable(overlay, type, key)));
+  }
+
+  ChainRow getChainRow() {
+    if (chainRow == null) {
+      chainRow = ChainRow.load(overlay, needsConversion());
+    }
+    return chainRow;
+  }
+
+  private DecisionCursors getCursors() {
+    if (cursors == null) {
+      cursors = DecisionCursors.load(overlay, epoch.number());
+    }
+    return cursors;
+  }
+
+  private Admissions getAdmissions() {
+    if (admissions == null) {
+      admissions = createAdmissions();
+    }
+    return admissions;
+  }
+
+  /** Returns the quotas for one child block to charge. They count no batches. */
+  Admissions createAdmissions() {
+    return new Admissions(
+        epoch,
+        scope -> new OpenUsage.Count(pages.usage().getCount(scope).proposalCount(), 0),
+        0,
+        Math.ceilDiv(epoch.snapshot().nodeCount(), 4),
+        overlay);
+  }
+}

@@ -1,0 +1,219 @@
+package coop.cirrane.ledger.engine;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.BodyPart;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.block.NumberedWithdrawal;
+import coop.cirrane.core.codec.DecodingException;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.epoch.RulesVersion;
+import coop.cirrane.core.epoch.UnsupportedRulesException;
+import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.range.Fence;
+import coop.cirrane.core.range.RangeRecord;
+import coop.cirrane.crypto.SignatureScheme;
+import coop.cirrane.ledger.InvalidBlockException;
+import coop.cirrane.ledger.LedgerStore;
+import coop.cirrane.ledger.page.PageTable;
+import coop.cirrane.ledger.state.Overlay;
+import coop.cirrane.ledger.state.StateContext;
+import coop.cirrane.ledger.state.StateRoot;
+import coop.cirrane.ledger.state.Tip;
+import coop.cirrane.ledger.table.StateChange;
+import coop.cirrane.ledger.values.ValueStore;
+import coop.cirrane.ledger.voter.Voters;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * The deterministic state machine of rules version 4 over a store. One thread calls it, except
+ * where noted.
+ */
+public final class LedgerEngine {
+  /** Stores a final block. */
+  @FunctionalInterface
+  public interface BlockSink {
+    /**
+     * Appends the block with its state changes and {@code indexChanges}, atomically. A boundary
+     * block comes with {@code head}.
+     */
+    void append(BlockOutcome outcome, List<StateChange> indexChanges, Optional<Head> head);
+  }
+
+  private final StateContext context;
+  private final BlockSink sink;
+  private final ValueStore valueStore;
+  private final OpenNumberIndex openIndex;
+  private volatile EngineState finalizedState;
+
+  /**
+   * Loads the finalized state. Requires a genesis of rules version 4, or a store whose last block
+   * has that version or is the boundary that starts it.
+   */
+  public LedgerEngine(Genesis genesis, SignatureScheme scheme, LedgerStore store, BlockSink sink) {
+    this.sink = sink;
+    context = new StateContext(genesis, scheme, store, RulesVersion.FOURTH);
+    valueStore = new ValueStore(context.table, context.limits);
+    openIndex = new OpenNumberIndex(context);
+    finalizedState = loadState();
+  }
+
+  private EngineState loadState() {
+    Optional<Tip> tip = Tip.find(context.table);
+    BlockHeader header = tip.map(Tip::header).orElse(null);
+    Epoch epoch =
+        tip.map(found -> found.loadEpoch(context.genesis, context.table))
+            .orElseGet(() -> Epoch.createFirst(context.genesis));
+    checkArgument(
+        epoch.rulesVersion() >= RulesVersion.FOURTH,
+        "epoch %s must have rules version 4, got %s",
+        epoch.number(),
+        epoch.rulesVersion());
+    long height = header == null ? 0 : header.height();
+    long timestampMs = header == null ? 0 : header.timestampMs();
+    context.finalizedHeight = height;
+    context.epochs.cacheEpoch(epoch);
+    context.batchCache.advanceTime(timestampMs);
+    context.openedIndex.loadIds(timestampMs);
+    Overlay overlay = new Overlay(context, height, epoch, null);
+    return new EngineState(
+        context,
+        overlay,
+        header,
+        epoch,
+        tip.map(Tip::root).orElseGet(() -> StateRoot.createInitial(context.genesis.ledgerId())),
+        PageTable.load(context, overlay, header, epoch),
+        Voters.load(
+            overlay, epoch.snapshot(), height, header == null ? Digest.ZERO : header.computeHash()),
+        valueStore.load());
+  }
+
+  /** Callable from any thread; see {@link EngineState} for the use of the result. */
+  public EngineState getFinalizedState() {
+    return finalizedState;
+  }
+
+  /** Returns the current epoch or an earlier one. Thread-safe. */
+  public Optional<Epoch> findEpoch(long epochNumber) {
+    return epochNumber < 0 || epochNumber > finalizedState.epoch().number()
+        ? Optional.empty()
+        : Optional.of(context.epochs.getEpoch(epochNumber));
+  }
+
+  /** Returns the number of a proposal that has no outcome in {@code state}. */
+  public OptionalLong findOpenNumber(EngineState state, Digest proposalId) {
+    return openIndex.findNumber(checkCurrent(state), proposalId);
+  }
+
+  /** Starts a child of {@code parent}. Requires {@code timestampMs >= parent.timestampMs()}. */
+  public BlockExecutor startBlock(EngineState parent, long timestampMs) {
+    checkArgument(
+        timestampMs >= parent.timestampMs(),
+        "timestampMs %s is before the parent's %s",
+        timestampMs,
+        parent.timestampMs());
+    if (parent.epoch().rulesVersion() > RulesVersion.FOURTH) {
+      throw new UnsupportedRulesException(parent.epoch().number(), parent.epoch().rulesVersion());
+    }
+    return new BlockExecutor(checkCurrent(parent), timestampMs);
+  }
+
+  /**
+   * Applies {@code block} to {@code parent} and checks every header field that follows from them.
+   * It does not check the leader, the wall clock, or what {@link #verifyPart} checks.
+   */
+  public BlockOutcome execute(EngineState parent, Block block) throws InvalidBlockException {
+    BlockHeader header = block.header();
+    if (!header.parentHash().equals(parent.blockHash())
+        || header.timestampMs() < parent.timestampMs()) {
+      throw new InvalidBlockException(block + " is not a child of block " + parent.blockHash());
+    }
+    List<BodyPart> parts;
+    try {
+      parts = block.getParts();
+    } catch (DecodingException e) {
+      throw new InvalidBlockException("the body is malformed: " + e.getMessage());
+    }
+    BlockExecutor executor = startBlock(parent, header.timestampMs());
+    for (BodyPart part : parts) {
+      executor.addPart(part);
+    }
+    return executor.finish(block);
+  }
+
+  /**
+   * Returns whether all signatures in a part of a block of {@code epoch} are valid. Thread-safe.
+   */
+  public boolean verifyPart(Epoch epoch, BodyPart part) {
+    SignatureScheme scheme = context.scheme;
+    Digest ledgerId = context.genesis.ledgerId();
+    return switch (part) {
+      case BodyPart.Proposals(List<SignedProposal> inputs) ->
+          SignedProposal.verifyAll(scheme, ledgerId, inputs);
+      case BodyPart.Records(List<RangeRecord> inputs) ->
+          inputs.stream().mapToLong(RecordBudget::getSignatureCost).sum() <= RecordBudget.MAX_COST
+              && RangeRecord.verifyAll(scheme, epoch, inputs);
+      case BodyPart.Withdrawals(List<NumberedWithdrawal> inputs) ->
+          inputs.stream().allMatch(input -> input.withdrawal().verify(scheme, ledgerId));
+      case BodyPart.EvidenceList(List<Evidence> inputs) ->
+          inputs.stream().allMatch(evidence -> verifyEvidence(epoch, evidence));
+      case BodyPart.Fences(List<Fence> inputs) ->
+          inputs.stream().allMatch(fence -> fence.verify(scheme, epoch));
+      case BodyPart.Upgrade _ -> false;
+    };
+  }
+
+  private boolean verifyEvidence(Epoch epoch, Evidence evidence) {
+    return EvidenceLog.verifyEvidence(
+        context.scheme,
+        evidence,
+        number ->
+            number >= epoch.number()
+                ? Optional.of(epoch).filter(_ -> number == epoch.number())
+                : findEpoch(number));
+  }
+
+  /**
+   * Stores a child of the finalized state. A boundary block always comes with {@code head}, which
+   * may be that of a tail block.
+   */
+  public void commit(BlockOutcome outcome, Optional<Head> head) {
+    EngineState state = outcome.state();
+    BlockHeader header = outcome.block().header();
+    checkArgument(
+        state.context.equals(context) && header.parentHash().equals(finalizedState.blockHash()),
+        "%s is not a child of the finalized block %s",
+        outcome.block(),
+        finalizedState.blockHash());
+    checkArgument(
+        head.isPresent()
+            ? head.get().header().computeChainHash().equals(state.blockHash())
+            : !header.closesEpoch(),
+        "head must finalize %s, and is required for a boundary block",
+        outcome.block());
+    sink.append(outcome, openIndex.listChanges(outcome, finalizedState.needsConversion()), head);
+    context.finalizedHeight = state.height();
+    state.overlay.release(state.timestampMs());
+    state.pages.commit(header);
+    valueStore.commit(state.values());
+    context.epochs.cacheEpoch(state.epoch());
+    finalizedState = state;
+  }
+
+  private EngineState checkCurrent(EngineState state) {
+    checkArgument(
+        state.context.equals(context)
+            && state.overlay.descendsFrom(state.blockHash(), finalizedState.blockHash()),
+        "the state at height %s does not descend from the finalized state at height %s",
+        state.height(),
+        finalizedState.height());
+    return state;
+  }
+}

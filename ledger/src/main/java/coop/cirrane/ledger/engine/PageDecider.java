@@ -1,0 +1,251 @@
+package coop.cirrane.ledger.engine;
+
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.governance.PendingChanges;
+import coop.cirrane.ledger.page.PageEditor;
+import coop.cirrane.ledger.page.PageLayout;
+import coop.cirrane.ledger.page.WeighedColumns;
+import coop.cirrane.ledger.state.EntryLog;
+import coop.cirrane.ledger.state.Overlay;
+import coop.cirrane.ledger.tally.ColumnHasher;
+import coop.cirrane.ledger.terms.BatchTerms;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Decides the proposals of a page at its turn, and applies those that pass. */
+final class PageDecider {
+  /** The least work of a turn. */
+  static final int TURN_WORK = 16;
+
+  private static final int POSITIONS_PER_WORK = 32;
+  private static final int BYTES_PER_WORK = 1_024;
+
+  /** Reading a position of a cold page's terms, or of its opening block. */
+  private static final int COLD_POSITIONS_PER_WORK = 4;
+
+  /** A change with an effective time rewrites its key's whole schedule. */
+  private static final int SCHEDULED_CHANGE_WORK = 4;
+
+  final List<BlockOutcome.Decided> decisions = new ArrayList<>();
+  final PendingChanges pendingChanges;
+
+  private final Epoch epoch;
+  private final Overlay overlay;
+  private final DecisionCursors cursors;
+  private final ValueWriter values;
+  private final EntryLog.Appender appender;
+  private final long timestampMs;
+  private final Map<Long, Thresholds> thresholdsByEpoch = new HashMap<>();
+
+  /** {@code proposal} is present if the outcome is passed. */
+  private record Verdict(
+      int position, Outcome outcome, Count count, @Nullable SignedProposal proposal) {}
+
+  /** The weights that pass proposals in one epoch. */
+  private static final class Thresholds {
+    final Epoch epoch;
+    final ColumnHasher hasher = new ColumnHasher();
+    final long minWeight;
+    final long maxWeight;
+
+    Thresholds(Epoch epoch) {
+      this.epoch = epoch;
+      LongSummaryStatistics weights =
+          epoch.types().stream().mapToLong(epoch::getRequiredWeight).summaryStatistics();
+      minWeight = weights.getMin();
+      maxWeight = weights.getMax();
+    }
+  }
+
+  /** One page under one epoch. */
+  private static final class Count {
+    final PageEditor page;
+    final Thresholds thresholds;
+    final WeighedColumns columns;
+    final BitSet decided = new BitSet();
+    long @Nullable [] requiredWeights;
+    @Nullable IntFunction<Digest> ballotsHashes;
+
+    Count(PageEditor page, Thresholds thresholds) {
+      this.page = page;
+      this.thresholds = thresholds;
+      columns = page.weighColumns(thresholds.epoch.snapshot());
+    }
+
+    /** Returns null if the ballots decide nothing. Reads the terms only if they might. */
+    @Nullable Outcome findOutcome(int position) {
+      long yesWeight = columns.getWeight(position, Choice.YES);
+      long possibleWeight =
+          thresholds.epoch.snapshot().totalWeight()
+              - columns.getWeight(position, Choice.NO)
+              - columns.getWeight(position, Choice.ABSTAIN);
+      if (yesWeight < thresholds.minWeight && possibleWeight >= thresholds.maxWeight) {
+        return null;
+      }
+      long requiredWeight = getRequiredWeight(position);
+      if (yesWeight >= requiredWeight) {
+        return Outcome.PASSED;
+      }
+      return possibleWeight < requiredWeight ? Outcome.REJECTED : null;
+    }
+
+    private long getRequiredWeight(int position) {
+      BatchTerms terms = page.batch().getTerms();
+      if (requiredWeights == null) {
+        requiredWeights = new long[terms.getTypeLists().size()];
+      }
+      int index = terms.getTypeListIndex(position);
+      if (requiredWeights[index] == 0) {
+        for (String type : terms.getTypeLists().get(index)) {
+          requiredWeights[index] =
+              Math.max(
+                  requiredWeights[index],
+                  thresholds.epoch.getRequiredWeight(thresholds.epoch.getType(type)));
+        }
+      }
+      return requiredWeights[index];
+    }
+
+    Digest hashBallots(int position) {
+      if (ballotsHashes == null) {
+        ballotsHashes = columns.hashColumns(decided, thresholds.hasher);
+      }
+      return ballotsHashes.apply(position);
+    }
+  }
+
+  PageDecider(
+      EngineState parent,
+      Overlay overlay,
+      DecisionCursors cursors,
+      ValueWriter values,
+      EntryLog.Appender appender,
+      long timestampMs) {
+    this.overlay = overlay;
+    this.cursors = cursors;
+    this.values = values;
+    this.appender = appender;
+    this.timestampMs = timestampMs;
+    epoch = parent.epoch();
+    pendingChanges = parent.copyPendingChanges();
+  }
+
+  /**
+   * Decides what can be decided, by position, and at least one such proposal.
+   *
+   * @return false if the budget ran out before the last of them
+   */
+  boolean decidePage(PageEditor page, boolean isGovernanceOnly, WorkBudget budget) {
+    PageLayout layout = page.layout();
+    BitSet open = page.getOpenPositions(isGovernanceOnly);
+    budget.charge(TURN_WORK);
+    if (open.isEmpty()) {
+      return true;
+    }
+    budget.charge(layout.size() / POSITIONS_PER_WORK);
+    if (!page.isHot() || page.isStale()) {
+      budget.charge(page.getLoad() / BYTES_PER_WORK + layout.size() / COLD_POSITIONS_PER_WORK);
+    }
+    page.markUsed();
+
+    Count current = new Count(page, getThresholds(epoch.number()));
+    Map<Long, Count> earlierCounts = new HashMap<>();
+    long epochStartMs = cursors.getEpochStartMs();
+    List<Verdict> verdicts = new ArrayList<>();
+    BitSet decided = new BitSet();
+    int position = open.nextSetBit(0);
+    for (;
+        position >= 0 && (verdicts.isEmpty() || budget.hasWorkLeft());
+        position = open.nextSetBit(position + 1)) {
+      long deadlineMs = layout.getDeadlineMs(position);
+      Count count =
+          deadlineMs >= epochStartMs
+              ? current
+              : earlierCounts.computeIfAbsent(
+                  cursors.getWeightEpoch(deadlineMs),
+                  number -> {
+                    budget.charge(page.getLoad() / BYTES_PER_WORK);
+                    return new Count(page, getThresholds(number));
+                  });
+      Outcome outcome = count.findOutcome(position);
+      if (outcome == null && page.isWithdrawn(position)) {
+        outcome = Outcome.WITHDRAWN;
+      } else if (outcome == null && deadlineMs < timestampMs) {
+        outcome = Outcome.EXPIRED;
+      }
+      if (outcome != null) {
+        SignedProposal passed =
+            outcome == Outcome.PASSED ? page.batch().getProposal(position) : null;
+        budget.charge(passed == null ? 1 : getWork(passed, page.batch().getTerms(), position));
+        verdicts.add(new Verdict(position, outcome, count, passed));
+        count.decided.set(position);
+        decided.set(position);
+      }
+    }
+    if (!verdicts.isEmpty()) {
+      verdicts.forEach(verdict -> appendDecision(page, verdict));
+      page.removeDecided(decided);
+    }
+    return position < 0;
+  }
+
+  private Thresholds getThresholds(long epochNumber) {
+    return thresholdsByEpoch.computeIfAbsent(
+        epochNumber, _ -> new Thresholds(overlay.getEpoch(epochNumber)));
+  }
+
+  private static int getWork(SignedProposal signed, BatchTerms terms, int position) {
+    Proposal proposal = signed.proposal();
+    return 1
+        + terms.getExtraWork(position)
+        + proposal.byteCount() / BYTES_PER_WORK
+        + (proposal.effectiveMs().isPresent() ? SCHEDULED_CHANGE_WORK * proposal.changeCount() : 0);
+  }
+
+  private void appendDecision(PageEditor page, Verdict verdict) {
+    int position = verdict.position;
+    ValueWriter.Result result =
+        verdict.proposal == null
+            ? ValueWriter.Result.NONE
+            : values.applyProposal(
+                verdict.proposal.proposal(),
+                pendingChanges,
+                page.batch().openingHeader().epoch(),
+                appender.getNextIndex());
+    WeighedColumns columns = verdict.count.columns;
+    Entry entry =
+        appender.appendEntry(
+            new Entry.Decision(
+                page.batch().getId(position),
+                result.refusal().isEmpty() ? verdict.outcome : Outcome.SUPERSEDED,
+                result.refusal(),
+                page.batch().openingHash(),
+                position,
+                verdict.count.hashBallots(position),
+                columns.getWeight(position, Choice.YES),
+                columns.getWeight(position, Choice.NO),
+                columns.getWeight(position, Choice.ABSTAIN),
+                result.keyVersion(),
+                result.furtherKeyVersions(),
+                Optional.of(
+                    new Entry.Decision.Count(
+                        page.layout().firstNumber() + position,
+                        verdict.count.thresholds.epoch.number(),
+                        Math.min(timestampMs, page.layout().getDeadlineMs(position)),
+                        result.previousIndexes()))));
+    decisions.add(new BlockOutcome.Decided(entry, page.batch()));
+  }
+}

@@ -1,0 +1,113 @@
+package coop.cirrane.ledger.page;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.ledger.state.BatchContents;
+import coop.cirrane.ledger.state.StateContext;
+import coop.cirrane.ledger.table.EngineKeys;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The pages of the finalized state: all hot ones, and the most recently used of the others. */
+final class PageCache {
+  private final StateContext context;
+  private final NavigableMap<Long, Page> pagesByLastNumber = new TreeMap<>();
+
+  /** The load of each page that is not hot, in the order of use. */
+  private final SequencedMap<Long, Integer> coldLoads = new LinkedHashMap<>(16, 0.75f, true);
+
+  private long coldLoadSum;
+  private int nodeCount;
+  private @Nullable BlockHeader tipHeader;
+
+  PageCache(StateContext context, @Nullable BlockHeader tipHeader, int nodeCount) {
+    this.context = context;
+    setTip(tipHeader, nodeCount);
+  }
+
+  void setTip(@Nullable BlockHeader header, int nextNodeCount) {
+    tipHeader = header;
+    nodeCount = nextNodeCount;
+  }
+
+  /** Returns null unless a page in memory holds {@code number}. */
+  @Nullable Page findPage(long number) {
+    Page page = findContaining(pagesByLastNumber, number);
+    if (page != null) {
+      var _ = coldLoads.get(page.layout.lastNumber());
+    }
+    return page;
+  }
+
+  static @Nullable Page findContaining(NavigableMap<Long, Page> pages, long number) {
+    Map.Entry<Long, Page> entry = pages.ceilingEntry(number);
+    return entry == null || entry.getValue().layout.firstNumber() > number
+        ? null
+        : entry.getValue();
+  }
+
+  /** Reads a page of the finalized state, without its tally. */
+  Page loadPage(long lastNumber, boolean isHot) {
+    byte[] headerRow = context.table.getState(EngineKeys.PAGE_HEADER.createKey(lastNumber));
+    BlockHeader header;
+    long logIndex;
+    if (headerRow == null) {
+      header = requireNonNull(tipHeader);
+      logIndex = header.extension().orElseThrow().headerCount();
+    } else {
+      ByteReader reader = new ByteReader(headerRow);
+      header = BlockHeader.read(reader);
+      logIndex = reader.readLong();
+    }
+    Page page =
+        new Page(
+            readRow(EngineKeys.PAGE_DEADLINES, lastNumber, PageLayout::read),
+            new BatchContents(context, header, header.computeHash()),
+            logIndex,
+            readRow(EngineKeys.PAGE_STATUS, lastNumber, PageStatus::read),
+            null);
+    putPage(page, isHot);
+    return page;
+  }
+
+  private <T> T readRow(EngineKeys kind, long lastNumber, Function<ByteReader, T> readValue) {
+    byte[] row = context.table.getState(kind.createKey(lastNumber));
+    checkState(row != null, "the state lacks the row %s of page %s", kind, lastNumber);
+    return ByteReader.decode(row, readValue);
+  }
+
+  void putPage(Page page, boolean isHot) {
+    long lastNumber = page.layout.lastNumber();
+    releaseLoad(lastNumber);
+    pagesByLastNumber.put(lastNumber, page);
+    if (!isHot) {
+      int load = page.layout.getLoad(nodeCount);
+      while (!coldLoads.isEmpty() && coldLoadSum + load > context.limits.tallyByteCount()) {
+        removePage(coldLoads.firstEntry().getKey());
+      }
+      coldLoads.put(lastNumber, load);
+      coldLoadSum += load;
+    }
+  }
+
+  void removePage(long lastNumber) {
+    releaseLoad(lastNumber);
+    Page page = pagesByLastNumber.remove(lastNumber);
+    if (page != null) {
+      context.batchCache.removeBatch(page.contents);
+    }
+  }
+
+  private void releaseLoad(long lastNumber) {
+    Integer load = coldLoads.remove(lastNumber);
+    coldLoadSum -= load == null ? 0 : load;
+  }
+}

@@ -1,0 +1,300 @@
+package coop.cirrane.ledger.page;
+
+import static coop.cirrane.core.range.ChoiceWords.markBallots;
+import static coop.cirrane.core.range.ChoiceWords.markConflicts;
+import static coop.cirrane.core.range.ChoiceWords.selectChoices;
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.range.ChoiceWords;
+import coop.cirrane.core.range.RangeChoices;
+import coop.cirrane.ledger.state.BatchContents;
+import java.util.BitSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A page as one block sees and changes it. Reading leaves no trace in the state, so a leader can
+ * examine an input and then skip it.
+ */
+public final class PageEditor implements PageView {
+  /** What a record adds for one signer, in ascending order of value. */
+  public enum Gain {
+    NONE,
+    /** Only ballots on decided proposals. */
+    LATE,
+    OPEN
+  }
+
+  final Page base;
+  PageStatus status;
+
+  /** Whether the tally has ballots that its row and earlier blocks lack. */
+  boolean hasNewBallots;
+
+  /** Whether a key change has voided ballots, which no replay of records would repeat. */
+  boolean hasRetiredBallots;
+
+  boolean isUsed;
+
+  private final PageTable table;
+  private final boolean isHot;
+  private final long firstWordIndex;
+  private final long timestampMs;
+  private long @Nullable [] unexpiredMarks;
+  private @Nullable PageTally tally;
+  private boolean ownsTally;
+  private boolean needsTurn;
+  private boolean isCharged;
+
+  PageEditor(PageTable table, Page base, long timestampMs) {
+    this.table = table;
+    this.base = base;
+    this.timestampMs = timestampMs;
+    status = base.status;
+    firstWordIndex = base.layout.firstWordIndex();
+    isHot = table.hotPages.containsPage(base.layout.lastNumber());
+  }
+
+  @Override
+  public PageLayout layout() {
+    return base.layout;
+  }
+
+  @Override
+  public BatchContents batch() {
+    return base.contents;
+  }
+
+  @Override
+  public long logIndex() {
+    return base.logIndex;
+  }
+
+  @Override
+  public boolean isHot() {
+    return isHot;
+  }
+
+  @Override
+  public boolean hasOpenProposals() {
+    return !status.open().isEmpty();
+  }
+
+  @Override
+  public boolean isOpen(int position) {
+    return status.open().get(position);
+  }
+
+  @Override
+  public BitSet listOpenPositions() {
+    return (BitSet) status.open().clone();
+  }
+
+  @Override
+  public long getRecordedWord(int nodeIndex, long wordIndex) {
+    return getTally().getWord(nodeIndex, checkWord(wordIndex));
+  }
+
+  @Override
+  public long getRetiredWord(int nodeIndex, long wordIndex) {
+    long[] row = getTally().findRetiredRow(nodeIndex);
+    return row == null ? 0 : row[checkWord(wordIndex)];
+  }
+
+  private int checkWord(long wordIndex) {
+    return (int) Objects.checkIndex(wordIndex - firstWordIndex, layout().wordCount());
+  }
+
+  @Override
+  public long getWeight(int position, Choice choice) {
+    return getTally().getWeight(layout().getColumn(position), choice);
+  }
+
+  public int getLoad() {
+    return layout().getLoad(table.epoch.snapshot().nodeCount());
+  }
+
+  /** Returns whether a boundary has passed since a block last used the page. */
+  public boolean isStale() {
+    return status.epoch() < table.epoch.number();
+  }
+
+  /** Returns whether the budget of this block's inputs has paid for the page. */
+  public boolean isCharged() {
+    return isCharged;
+  }
+
+  /** Makes the page part of the block, for an accepted input. */
+  public void markCharged() {
+    isCharged = true;
+    needsTurn |= isStale();
+    markUsed();
+  }
+
+  /** Brings the page up to date. The caller must then give it a turn. */
+  public void markUsed() {
+    if (isStale()) {
+      getTally();
+      status = status.withEpoch(table.epoch.number());
+    }
+    isUsed = true;
+  }
+
+  /** Returns whether this block's inputs may have made a proposal decidable. */
+  public boolean needsTurn() {
+    return needsTurn && hasOpenProposals();
+  }
+
+  /** Examines the words of {@code choices} from {@code fromIndex} to before {@code toIndex}. */
+  public Gain findGain(int nodeIndex, RangeChoices choices, int fromIndex, int toIndex) {
+    PageTally current = getTally();
+    long[] marks = getUnexpiredMarks();
+    long[] openMarks = base.getOpenMarks();
+    Gain gain = Gain.NONE;
+    for (int index = fromIndex; index < toIndex; index++) {
+      int word = (int) (choices.getWordIndex(index) - firstWordIndex);
+      long added = selectNew(choices.getWord(index), marks[word], current.getWord(nodeIndex, word));
+      if (selectChoices(added, openMarks[word]) != 0) {
+        return Gain.OPEN;
+      }
+      gain = added != 0 ? Gain.LATE : gain;
+    }
+    return gain;
+  }
+
+  /** Returns the first number at which the words contradict a counted ballot, or -1. */
+  public long findContradiction(int nodeIndex, RangeChoices choices, int fromIndex, int toIndex) {
+    for (int index = fromIndex; index < toIndex; index++) {
+      int word = (int) (choices.getWordIndex(index) - firstWordIndex);
+      long marks =
+          markConflicts(choices.getWord(index), getTally().getWord(nodeIndex, word))
+              & getUnexpiredMarks()[word];
+      if (marks != 0) {
+        return ChoiceWords.getFirstNumber(firstWordIndex + word, marks);
+      }
+    }
+    return -1;
+  }
+
+  /** Returns the first number at which a new ballot differs from one of a retired key, or -1. */
+  public long findRetiredConflict(int nodeIndex, RangeChoices choices, int fromIndex, int toIndex) {
+    long[] retired = getTally().findRetiredRow(nodeIndex);
+    for (int index = fromIndex; retired != null && index < toIndex; index++) {
+      int word = (int) (choices.getWordIndex(index) - firstWordIndex);
+      long added =
+          selectNew(
+              choices.getWord(index),
+              getUnexpiredMarks()[word],
+              getTally().getWord(nodeIndex, word));
+      long marks = markConflicts(added, retired[word]);
+      if (marks != 0) {
+        return ChoiceWords.getFirstNumber(firstWordIndex + word, marks);
+      }
+    }
+    return -1;
+  }
+
+  /**
+   * Adds the ballots that the tally lacks, and returns their number. The result is its bitwise
+   * complement if the words also contradict a counted ballot.
+   */
+  public int addBallots(int nodeIndex, RangeChoices choices, int fromIndex, int toIndex) {
+    PageTally current = getTally();
+    long[] marks = getUnexpiredMarks();
+    long[] openMarks = base.getOpenMarks();
+    int addedCount = 0;
+    long conflicts = 0;
+    for (int index = fromIndex; index < toIndex; index++) {
+      int word = (int) (choices.getWordIndex(index) - firstWordIndex);
+      long recorded = current.getWord(nodeIndex, word);
+      conflicts |= markConflicts(choices.getWord(index), recorded) & marks[word];
+      long added = selectNew(choices.getWord(index), marks[word], recorded);
+      if (added != 0) {
+        current = getOwnedTally();
+        current.addBallots(nodeIndex, word, added);
+        addedCount += Long.bitCount(markBallots(added));
+        needsTurn |= selectChoices(added, openMarks[word]) != 0;
+      }
+    }
+    hasNewBallots |= addedCount > 0;
+    return conflicts == 0 ? addedCount : ~addedCount;
+  }
+
+  static long selectNew(long choices, long unexpiredMarks, long recorded) {
+    return selectChoices(choices, unexpiredMarks & ~markBallots(recorded));
+  }
+
+  public boolean isWithdrawn(int position) {
+    return status.withdrawn().get(position);
+  }
+
+  public void addWithdrawal(int position) {
+    status = status.addWithdrawal(position);
+    needsTurn = true;
+  }
+
+  /** Returns the open positions, or those of them that change the snapshot. Do not modify it. */
+  public BitSet getOpenPositions(boolean isGovernanceOnly) {
+    return isGovernanceOnly ? status.governance() : status.open();
+  }
+
+  public void removeDecided(BitSet positions) {
+    status = status.removeDecided(positions);
+  }
+
+  public boolean isQueued(int queueIndex) {
+    return (status.queueMask() >> queueIndex & 1) == 1;
+  }
+
+  public void setQueued(int queueIndex, boolean isQueued) {
+    markUsed();
+    int bit = 1 << queueIndex;
+    status = status.withQueueMask(isQueued ? status.queueMask() | bit : status.queueMask() & ~bit);
+  }
+
+  /** Returns the columns under the node indexes and weights of {@code snapshot}. */
+  public WeighedColumns weighColumns(Snapshot snapshot) {
+    return new WeighedColumns(layout(), getTally().adaptTo(snapshot));
+  }
+
+  /** Returns null if the tally is that of {@link #base}, and that is not loaded. */
+  @Nullable PageTally findTally() {
+    return tally != null ? tally : base.tally;
+  }
+
+  private long[] getUnexpiredMarks() {
+    if (unexpiredMarks == null) {
+      unexpiredMarks = layout().markUnexpired(timestampMs);
+    }
+    return unexpiredMarks;
+  }
+
+  @CanIgnoreReturnValue
+  private PageTally getTally() {
+    if (tally == null) {
+      tally = base.getTally(table.context.table, table.epoch.snapshot());
+      if (isStale()) {
+        KeyChanges.listLater(table.overlay, status.epoch()).forEach(this::retireBallots);
+      }
+    }
+    return requireNonNull(tally);
+  }
+
+  private void retireBallots(KeyChanges changes) {
+    long[] marks = layout().markUnexpired(changes.boundaryMs());
+    for (int voterNumber : changes.voterNumbers()) {
+      hasRetiredBallots |= getOwnedTally().retireBallots(voterNumber, marks);
+    }
+  }
+
+  private PageTally getOwnedTally() {
+    if (!ownsTally) {
+      tally = getTally().copy(hasOpenProposals());
+      ownsTally = true;
+    }
+    return requireNonNull(tally);
+  }
+}

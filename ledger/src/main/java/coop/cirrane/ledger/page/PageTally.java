@@ -1,0 +1,211 @@
+package coop.cirrane.ledger.page;
+
+import static coop.cirrane.core.range.ChoiceWords.ALL_MARKS;
+import static coop.cirrane.core.range.ChoiceWords.NUMBERS_PER_WORD;
+import static coop.cirrane.core.range.ChoiceWords.markBallots;
+import static coop.cirrane.core.range.ChoiceWords.selectChoices;
+
+import com.google.common.primitives.Ints;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.ledger.tally.ColumnHasher;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ballots of one page, as a row of words per voter. The first rows are those of a snapshot's
+ * nodes, by index. The rows of other voters follow, since an overdue proposal counts under an
+ * earlier snapshot. Only the owner of a {@link #copy} may modify it.
+ */
+final class PageTally {
+  /** From this many yes choices on, adding a whole word and subtracting the rest is cheaper. */
+  private static final int MIN_UNIFORM_COUNT = 20;
+
+  private final Snapshot snapshot;
+  private final int wordCount;
+  private final int[] voterNumbers;
+  private final long[] cells;
+
+  /** By voter number, the choices under keys that are retired. They count for nothing. */
+  private SortedMap<Integer, long[]> retiredRows;
+
+  /**
+   * Four weights per column, by the ordinal of the choice. The blank's slot of a word's first
+   * column holds yes weight of all its columns. Null until a weight is needed.
+   */
+  private int @Nullable [] sums;
+
+  private PageTally(
+      Snapshot snapshot,
+      int wordCount,
+      int[] voterNumbers,
+      long[] cells,
+      SortedMap<Integer, long[]> retiredRows) {
+    this.snapshot = snapshot;
+    this.wordCount = wordCount;
+    this.voterNumbers = voterNumbers;
+    this.cells = cells;
+    this.retiredRows = retiredRows;
+  }
+
+  /** {@code row} is the result of {@link #encode}, or null for a tally without ballots. */
+  static PageTally decode(byte @Nullable [] row, Snapshot snapshot, int wordCount) {
+    if (row == null) {
+      return create(snapshot, wordCount, new TreeMap<>(), Collections.emptySortedMap());
+    }
+    return ByteReader.decode(
+        row,
+        reader ->
+            create(
+                snapshot,
+                wordCount,
+                TallyCodec.readRows(reader, wordCount),
+                TallyCodec.readRows(reader, wordCount)));
+  }
+
+  private static PageTally create(
+      Snapshot snapshot,
+      int wordCount,
+      SortedMap<Integer, long[]> rows,
+      SortedMap<Integer, long[]> retiredRows) {
+    int[] voterNumbers = new int[snapshot.nodeCount()];
+    Arrays.setAll(voterNumbers, snapshot::getVoterNumber);
+    voterNumbers =
+        Ints.concat(
+            voterNumbers,
+            rows.keySet().stream()
+                .mapToInt(Integer::intValue)
+                .filter(number -> snapshot.indexOfVoter(number) < 0)
+                .toArray());
+    long[] cells = new long[voterNumbers.length * wordCount];
+    for (int index = 0; !rows.isEmpty() && index < voterNumbers.length; index++) {
+      long[] row = rows.get(voterNumbers[index]);
+      if (row != null) {
+        System.arraycopy(row, 0, cells, index * wordCount, wordCount);
+      }
+    }
+    return new PageTally(snapshot, wordCount, voterNumbers, cells, retiredRows);
+  }
+
+  /** Returns null if there is no ballot. The bytes do not depend on the snapshot. */
+  byte @Nullable [] encode() {
+    SortedMap<Integer, long[]> rows = listRows();
+    if (rows.isEmpty() && retiredRows.isEmpty()) {
+      return null;
+    }
+    ByteWriter writer = new ByteWriter();
+    TallyCodec.writeRows(writer, rows);
+    TallyCodec.writeRows(writer, retiredRows);
+    return writer.toBytes();
+  }
+
+  private SortedMap<Integer, long[]> listRows() {
+    SortedMap<Integer, long[]> rows = new TreeMap<>();
+    for (int index = 0; index < voterNumbers.length; index++) {
+      long bits = 0;
+      for (int word = 0; word < wordCount; word++) {
+        bits |= getWord(index, word);
+      }
+      if (bits != 0) {
+        rows.put(
+            voterNumbers[index],
+            Arrays.copyOfRange(cells, index * wordCount, (index + 1) * wordCount));
+      }
+    }
+    return rows;
+  }
+
+  /** Returns the same ballots by the node indexes and weights of {@code other}. */
+  PageTally adaptTo(Snapshot other) {
+    return snapshot.equals(other) ? this : create(other, wordCount, listRows(), retiredRows);
+  }
+
+  PageTally copy(boolean keepsSums) {
+    PageTally copy = new PageTally(snapshot, wordCount, voterNumbers, cells.clone(), retiredRows);
+    copy.sums = keepsSums && sums != null ? sums.clone() : null;
+    return copy;
+  }
+
+  long getWord(int nodeIndex, int word) {
+    return cells[nodeIndex * wordCount + word];
+  }
+
+  /** Returns null if the node has no choice under a retired key. Do not modify the row. */
+  long @Nullable [] findRetiredRow(int nodeIndex) {
+    return retiredRows.isEmpty() ? null : retiredRows.get(voterNumbers[nodeIndex]);
+  }
+
+  /** Requires that the tally is blank at each ballot of {@code choices}. */
+  void addBallots(int nodeIndex, int word, long choices) {
+    cells[nodeIndex * wordCount + word] |= choices;
+    if (sums != null) {
+      addWeight(sums, word, choices, snapshot.getWeight(nodeIndex));
+    }
+  }
+
+  /** Moves the marked ballots of a voter to its retired row. Returns whether it had any. */
+  boolean retireBallots(int voterNumber, long[] marks) {
+    int rowIndex = Ints.indexOf(voterNumbers, voterNumber);
+    long[] retired = retiredRows.getOrDefault(voterNumber, new long[wordCount]).clone();
+    boolean hasBallots = false;
+    for (int word = 0; rowIndex >= 0 && word < wordCount; word++) {
+      long moved = selectChoices(getWord(rowIndex, word), marks[word]);
+      cells[rowIndex * wordCount + word] ^= moved;
+      retired[word] = moved | selectChoices(retired[word], ALL_MARKS & ~markBallots(moved));
+      hasBallots |= moved != 0;
+    }
+    if (hasBallots) {
+      retiredRows = new TreeMap<>(retiredRows);
+      retiredRows.put(voterNumber, retired);
+      sums = null;
+    }
+    return hasBallots;
+  }
+
+  /** Requires a choice that is not blank. */
+  int getWeight(int column, Choice choice) {
+    if (sums == null) {
+      sums = computeSums();
+    }
+    int weight = sums[4 * column + choice.ordinal()];
+    return choice == Choice.YES ? weight + sums[4 * (column & -NUMBERS_PER_WORD)] : weight;
+  }
+
+  private int[] computeSums() {
+    int[] result = new int[4 * NUMBERS_PER_WORD * wordCount];
+    for (int nodeIndex = 0; nodeIndex < snapshot.nodeCount(); nodeIndex++) {
+      for (int word = 0; word < wordCount; word++) {
+        addWeight(result, word, getWord(nodeIndex, word), snapshot.getWeight(nodeIndex));
+      }
+    }
+    return result;
+  }
+
+  private static void addWeight(int[] sums, int word, long choices, int weight) {
+    int offset = 4 * NUMBERS_PER_WORD * word;
+    long marks = markBallots(choices);
+    long otherThanYes = markBallots(choices ^ ALL_MARKS);
+    if (Long.bitCount(otherThanYes) <= NUMBERS_PER_WORD - MIN_UNIFORM_COUNT) {
+      sums[offset] += weight;
+      marks &= otherThanYes;
+      for (; otherThanYes != 0; otherThanYes &= otherThanYes - 1) {
+        sums[offset + 2 * Long.numberOfTrailingZeros(otherThanYes) + 1] -= weight;
+      }
+    }
+    for (; marks != 0; marks &= marks - 1) {
+      int shift = Long.numberOfTrailingZeros(marks);
+      sums[offset + 2 * shift + (int) (choices >>> shift & 3)] += weight;
+    }
+  }
+
+  /** Points {@code hasher} at this tally, of which it will hash {@code columns}. */
+  void resetHasher(ColumnHasher hasher, BitSet columns) {
+    hasher.reset(cells, snapshot.nodeCount(), wordCount, columns);
+  }
+}
