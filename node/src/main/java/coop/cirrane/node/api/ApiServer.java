@@ -8,7 +8,6 @@ import coop.cirrane.node.config.Addresses;
 import coop.cirrane.node.config.ApiConfig;
 import coop.cirrane.node.config.SecretFiles;
 import coop.cirrane.node.runtime.FileDescriptors;
-import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -42,7 +41,7 @@ public final class ApiServer implements AutoCloseable {
   private static final int HIGH_WATER_MARK_BYTES = 4 << 20;
 
   private final InetSocketAddress address;
-  private final MeterRegistry meterRegistry;
+
   private final Optional<ApiCertificate> certificate;
   private final Router router = new Router();
   private final ConnectionGuard.Totals connectionTotals;
@@ -80,11 +79,12 @@ public final class ApiServer implements AutoCloseable {
     connectionTotals =
         new ConnectionGuard.Totals(
             () -> FileDescriptors.getListenerShare(node.peerKeyCount().getAsInt()));
-    meterRegistry = node.meterRegistry();
+
     certificate =
         config.tlsCertificateFile() == null || config.tlsKeyFile() == null
             ? Optional.empty()
             : Optional.of(new ApiCertificate(config.tlsCertificateFile(), config.tlsKeyFile()));
+    ApiCertificate.registerMetrics(node.meterRegistry(), certificate);
     ApiMetrics metrics = new ApiMetrics(node.meterRegistry());
     gateway = new ReplicaGateway(node);
     monitor = new NodeMonitor(node, gateway);
@@ -178,7 +178,7 @@ public final class ApiServer implements AutoCloseable {
           bound.cause());
     }
     intake.start();
-    certificate.ifPresent(served -> served.startPolling(meterRegistry));
+    certificate.ifPresent(ApiCertificate::startPolling);
     return (InetSocketAddress) bound.channel().localAddress();
   }
 

@@ -62,6 +62,9 @@ class ApiCertificateTest {
     Files.writeString(keyFile, expired.keyPem());
     try (ApiCluster cluster = new ApiCluster(directory);
         Resources resources = new Resources()) {
+      // The node's own listener has no TLS, and its gauge would hide that of the second one.
+      var registry = cluster.getNode(0).getMeterRegistry();
+      registry.remove(registry.get("cirrane.api.certificate.expiry.timestamp.seconds").gauge());
       ApiConfig config =
           new ApiConfig(
               TestSupport.reserveAddress(resources),

@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.ledger.archive.LedgerArchive;
+import coop.cirrane.node.TestSupport;
 import coop.cirrane.node.config.MemberKey;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +19,25 @@ import org.junit.jupiter.api.io.TempDir;
 
 class MetricsTest {
   private static final Path PACKAGING = Path.of(System.getProperty("cirrane.root"), "packaging");
+
+  @Test
+  void aReplayedOffenseKeepsTheTimeOfItsEntry(@TempDir Path directory) throws IOException {
+    try (ApiCluster cluster = new ApiCluster(directory)) {
+      cluster.stopNode(3);
+      assertEquals(202, cluster.post(0, "/v1/evidence", cluster.createEvidence()).statusCode());
+      LedgerArchive archive = cluster.getNode(0).getArchive();
+      TestSupport.waitUntil("the ledger holds the offense", () -> archive.getLedgerSize() > 0);
+      cluster.startNodes(3);
+      assertEquals(
+          archive.readEntries(0, 1).getFirst().timestampMs() / 1e3,
+          cluster
+              .getNode(3)
+              .getMeterRegistry()
+              .get("cirrane.last.offense.timestamp.seconds")
+              .gauge()
+              .value());
+    }
+  }
 
   @Test
   void everyMetricHasHelpAndEveryAlertAndPanelNamesExistingOnes(@TempDir Path directory)
@@ -48,8 +69,6 @@ class MetricsTest {
               .matcher(queries)
               .results()
               .map(MatchResult::group)
-              // Only a listener with TLS has it, which ApiCertificateTest checks.
-              .filter(name -> !name.equals("cirrane_api_certificate_expiry_timestamp_seconds"))
               .filter(
                   name ->
                       !metrics.contains("\n" + name + " ") && !metrics.contains("\n" + name + "{"))

@@ -80,7 +80,11 @@ final class AvlValueTree {
           key,
           new Pending(
               new ValueVersion(
-                  version + 1, ledgerIndex++, timestampMs, OptionalLong.empty(), Digest.hash(value)),
+                  version + 1,
+                  ledgerIndex++,
+                  timestampMs,
+                  OptionalLong.empty(),
+                  Digest.hash(value)),
               value));
     }
     List<StateChange> changes = new ArrayList<>();
@@ -215,7 +219,10 @@ final class AvlValueTree {
       node.isDirty = false;
       ByteWriter row = new ByteWriter();
       for (Node child : List.of(node.left, node.right)) {
-        row.writeBytes(child.key).writeByte(child.height).write(child.hash).writeLong(child.version);
+        row.writeBytes(child.key)
+            .writeByte(child.height)
+            .write(child.hash)
+            .writeLong(child.version);
       }
       writeNodes(node.left, changes);
       changes.add(table.createPut(createRowKey(0x32, node.key), row.toBytes()));
