@@ -30,6 +30,7 @@ import coop.cirrane.core.receipt.ConsistencyProof;
 import coop.cirrane.core.receipt.EpochChain;
 import coop.cirrane.core.receipt.EvidenceProof;
 import coop.cirrane.core.receipt.Receipt;
+import coop.cirrane.core.values.ValueProof;
 import coop.cirrane.crypto.BlsPublicKey;
 import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.crypto.Ed25519PublicKey;
@@ -48,7 +49,8 @@ final class LedgerForms {
           Receipt.class,
           EvidenceProof.class,
           EpochChain.class,
-          ConsistencyProof.class);
+          ConsistencyProof.class,
+          ValueProof.class);
 
   private LedgerForms() {}
 
@@ -158,6 +160,7 @@ final class LedgerForms {
         ReceiptForms::writeEpochChain,
         ReceiptForms::readEpochChain);
     addObjectForm(module, SignedClaim.class, "claim", VoteForms::writeClaim, VoteForms::readClaim);
+    addObjectForm(module, ValueProof.class, "proof", ValueForms::writeProof, ValueForms::readProof);
     return module;
   }
 

@@ -3,6 +3,7 @@ package coop.cirrane.core.values;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Sha256;
+import java.nio.charset.StandardCharsets;
 
 /** The hash functions of the map of values, from array to array. Not thread-safe. */
 public final class ValueHashes {
@@ -14,6 +15,10 @@ public final class ValueHashes {
 
   private final Sha256 sha256 = Sha256.getInstance();
   private final ByteWriter input = new ByteWriter();
+
+  public static Digest hashValue(String value) {
+    return Digest.hash(value.getBytes(StandardCharsets.UTF_8));
+  }
 
   /** Hashes the leaf of one key. {@code earlierRoot} is ignored if {@code earlierCount} is 0. */
   public Digest hashLeaf(

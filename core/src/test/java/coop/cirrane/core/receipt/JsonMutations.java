@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /** Enumerates single edits of a JSON document. */
-final class JsonMutations {
+public final class JsonMutations {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
   private JsonMutations() {}
@@ -24,7 +24,7 @@ final class JsonMutations {
    * Changes, removes, repeats and adds each field and element in turn, and passes a description of
    * the edit.
    */
-  static void forEachMutation(JsonNode root, Consumer<String> onMutation) {
+  public static void forEachMutation(JsonNode root, Consumer<String> onMutation) {
     mutateChildren(root, "", onMutation);
   }
 

@@ -27,8 +27,8 @@ import java.util.stream.IntStream;
  */
 record KeyRecord(
     List<ValueVersion> earlier, boolean hasUnknownVersions, ValueVersion latest, byte[] value) {
-  /** Reads a stored record, which omits the hash of its value and what {@code leaf} holds. */
-  static KeyRecord readRow(ByteReader reader, LeafSummary leaf) {
+  /** Reads a stored record, which omits the hash of its value and the two numbers. */
+  static KeyRecord readRow(ByteReader reader, long version, long ledgerIndex) {
     List<ValueVersion> earlier =
         reader.readList(ValueMap.MAX_SCHEDULED_VERSIONS, ValueVersion::read);
     boolean hasUnknownVersions = reader.readBoolean();
@@ -39,10 +39,10 @@ record KeyRecord(
         earlier,
         hasUnknownVersions,
         new ValueVersion(
-            leaf.version(),
-            leaf.ledgerIndex(),
+            version,
+            ledgerIndex,
             changedMs,
-            effectiveMs < 0 ? OptionalLong.empty() : OptionalLong.of(effectiveMs),
+            effectiveMs == -1 ? OptionalLong.empty() : OptionalLong.of(effectiveMs),
             Digest.hash(value)),
         value);
   }

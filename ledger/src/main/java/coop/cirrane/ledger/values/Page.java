@@ -15,10 +15,11 @@ import org.jspecify.annotations.Nullable;
  * levels of ternary nodes, numbered as in a heap: node {@code n} has the children {@code 3n + 1} to
  * {@code 3n + 3}, and slot 0 is node 13.
  *
- * <p>A page changes only between its creation and {@link #updateHashes}, in one {@link TreeUpdate}.
+ * <p>A page changes only between its creation and {@link #updateHashes}, before it is shared.
  */
 final class Page {
   static final int ARITY = ValueHashes.MAX_CHILD_COUNT;
+  static final int NODE_LEVEL_COUNT = 3;
   static final int MAX_SLOT_COUNT = ARITY * ARITY * ARITY;
   static final int FIRST_SLOT_NODE = 1 + ARITY + ARITY * ARITY;
   static final byte[] LEAST_KEY = {};

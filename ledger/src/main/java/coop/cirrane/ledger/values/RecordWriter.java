@@ -40,7 +40,7 @@ final class RecordWriter {
                     ? RowKeys.forRecord(mapKey)
                     : RowKeys.forPack(location / PACK_BYTES)));
     reader.skipFixed((int) (location % PACK_BYTES));
-    return KeyRecord.readRow(reader, leaf);
+    return KeyRecord.readRow(reader, leaf.version(), leaf.ledgerIndex());
   }
 
   LeafSummary writeRecord(byte[] mapKey, KeyRecord record, boolean isNewKey) {

@@ -18,6 +18,14 @@ final class RowKeys {
     return new ByteWriter(1 + Long.BYTES).writeByte(PACK).writeLong(packNumber).toBytes();
   }
 
+  static byte[] forStart() {
+    return new byte[] {ROOT};
+  }
+
+  static byte[] forEnd() {
+    return new byte[] {0x40};
+  }
+
   static byte[] forRoot() {
     return new byte[] {ROOT};
   }

@@ -3,7 +3,9 @@ package coop.cirrane.ledger.values;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import coop.cirrane.ledger.MemoryLimits;
+import coop.cirrane.ledger.table.StateReader;
 import coop.cirrane.ledger.table.StateTable;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,5 +39,19 @@ public final class ValueStore {
     checkArgument(map.getParent() == load(), "map must be a child of the finalized map");
     map.releaseChanges();
     finalized = map;
+  }
+
+  /**
+   * Returns a prover for a snapshot of the store, from any thread. It is empty unless the snapshot
+   * holds the finalized map, as when a block is committed while it is opened.
+   */
+  public Optional<ValueProver> findProver(StateReader snapshot) {
+    Tree tree = load().tree;
+    RowSource rows = new StateTable(snapshot, table.namespace())::getState;
+    byte[] row = rows.findRow(RowKeys.forRoot());
+    Tree.RootRow stored = row == null ? Tree.EMPTY.toRootRow() : Tree.RootRow.decode(row);
+    return stored.equals(tree.toRootRow())
+        ? Optional.of(new ValueProver(tree, rows))
+        : Optional.empty();
   }
 }

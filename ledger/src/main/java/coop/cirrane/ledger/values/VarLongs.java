@@ -2,6 +2,7 @@ package coop.cirrane.ledger.values;
 
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.DecodingException;
 
 /** Unsigned LEB128 for the numbers in the map's rows, which are never hashed. */
 final class VarLongs {
@@ -19,6 +20,9 @@ final class VarLongs {
     long value = 0;
     int group = 0x80;
     for (int shift = 0; group >= 0x80; shift += 7) {
+      if (shift >= Long.SIZE - 1) {
+        throw new DecodingException("a number must have at most 63 bits");
+      }
       group = reader.readByte();
       value |= (group & 0x7fL) << shift;
     }

@@ -29,6 +29,7 @@ final class ValueModel {
   ValueStore store;
   long timestampMs = 1_000;
   long nextLedgerIndex;
+  String valuePadding = "";
 
   ValueModel(int memoryByteCount) {
     limits = createLimits(memoryByteCount);
@@ -58,10 +59,27 @@ final class ValueModel {
 
   void put(Editor editor, ValueKey key, OptionalLong effectiveMs) {
     List<KeyValue> versions = versionsByKey.computeIfAbsent(key, _ -> new ArrayList<>());
-    String value = "\"é" + nextLedgerIndex + "\"";
+    String value = "\"é" + nextLedgerIndex + valuePadding + "\"";
     editor.put(key.type(), toBuffer(key.key()), toBuffer(value), effectiveMs, nextLedgerIndex);
     versions.add(
         new KeyValue(value, versions.size() + 1, nextLedgerIndex++, timestampMs, effectiveMs));
+  }
+
+  void commitPut(ValueKey key, OptionalLong effectiveMs) {
+    Editor editor = store.load().edit(timestampMs);
+    put(editor, key, effectiveMs);
+    commit(editor.build());
+  }
+
+  /** Gives a key versions under earlier rules, and imports the row of the last. */
+  void importKey(ValueKey key, OptionalLong... effectiveTimesMs) {
+    Editor discarded = store.load().edit(timestampMs);
+    for (OptionalLong effectiveMs : effectiveTimesMs) {
+      put(discarded, key, effectiveMs);
+    }
+    Editor editor = store.load().edit(timestampMs);
+    editor.importValue(key.type(), toBuffer(key.key()), versionsByKey.get(key).getLast());
+    commit(editor.build());
   }
 
   ValueMap buildRandomBlock(ValueMap parent, Random random, int keyCount, int writeCount) {

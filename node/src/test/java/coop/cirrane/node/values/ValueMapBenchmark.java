@@ -4,30 +4,51 @@ import static com.google.common.base.Preconditions.checkState;
 import static coop.cirrane.node.values.ValueWorkload.TYPE;
 
 import com.sun.management.OperatingSystemMXBean;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.block.HeaderExtension;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.RulesVersion;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.core.values.ValueAnswer;
+import coop.cirrane.core.values.ValueKey;
+import coop.cirrane.core.values.ValueProof;
+import coop.cirrane.core.values.ValueQuery;
+import coop.cirrane.core.values.ValueVerifier;
+import coop.cirrane.core.values.ValueWitness;
+import coop.cirrane.core.vote.Views;
 import coop.cirrane.ledger.MemoryLimits;
+import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.table.KeyValue;
 import coop.cirrane.ledger.table.KeyVersion;
 import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.ledger.table.StateKeys;
+import coop.cirrane.ledger.table.StateSnapshot;
 import coop.cirrane.ledger.table.StateTable;
 import coop.cirrane.ledger.values.Editor;
 import coop.cirrane.ledger.values.ValueMap;
+import coop.cirrane.ledger.values.ValueProver;
 import coop.cirrane.ledger.values.ValueStore;
 import coop.cirrane.node.storage.database.BufferedDatabase;
 import coop.cirrane.node.storage.database.RocksDatabase;
 import coop.cirrane.node.storage.database.RocksDatabase.Table;
 import coop.cirrane.node.values.ValueWorkload.Write;
 import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Random;
+import java.util.stream.IntStream;
 
 /**
  * Measures the CPU time of the whole process per write to the map of values, on RocksDB with a
@@ -60,6 +81,10 @@ public final class ValueMapBenchmark {
   private final ValueStore store;
   private final AvlValueTree avlTree;
   private final Deque<ValueMap> unfinalized = new ArrayDeque<>();
+
+  /** One key of each block. */
+  private final List<String> sampledKeys = new ArrayList<>();
+
   private long height;
   private long rowCount;
   private long byteCount;
@@ -135,6 +160,7 @@ public final class ValueMapBenchmark {
     for (int index = 0; index < WRITES_PER_BLOCK; index++) {
       writes.add(workload.drawWrite());
     }
+    sampledKeys.add(StandardCharsets.UTF_8.decode(writes.getFirst().key().duplicate()).toString());
     long firstIndex = height++ * WRITES_PER_BLOCK;
     switch (structure) {
       case NONE -> {}
@@ -193,5 +219,65 @@ public final class ValueMapBenchmark {
     Digest root = new ValueStore(table, MemoryLimits.DEFAULT).load().root();
     checkState(root.equals(store.load().root()), "a restart changed the root");
     System.out.printf("load: %d ms%n", (System.nanoTime() - startNs) / 1_000_000);
+    try (StateSnapshot snapshot = database.openSnapshot(Table.STATE)) {
+      ValueProver prover = store.findProver(snapshot).orElseThrow();
+      measureProofs("value", prover, "", true);
+      measureProofs("absence", prover, "/absent", false);
+    }
+  }
+
+  /** Times the proof and its JSON, and verifies it. Sizes include a head, and not the value. */
+  private void measureProofs(String name, ValueProver prover, String keySuffix, boolean isPresent) {
+    Digest hash = prover.root();
+    long timeMs = height * BLOCK_INTERVAL_MS;
+    TestNetwork network =
+        TestNetwork.createModelled(IntStream.generate(() -> 1).limit(600).toArray())
+            .withRulesVersion(RulesVersion.FOURTH);
+    Epoch epoch = Epoch.createFirst(network.genesis());
+    BlockHeader header =
+        new BlockHeader(
+            0,
+            hash,
+            0,
+            height,
+            Views.BASE_VIEW,
+            hash,
+            0,
+            timeMs,
+            hash,
+            0,
+            hash,
+            0,
+            hash,
+            hash,
+            Digest.ZERO,
+            Digest.ZERO,
+            Optional.of(new HeaderExtension(0, 0, hash, hash, true)));
+    Head head = network.signHead(epoch, header);
+    long[] durationsNs = new long[sampledKeys.size() - UNFINALIZED_BLOCK_COUNT];
+    Collections.shuffle(sampledKeys.subList(0, durationsNs.length), new Random(height));
+    int maxByteCount = 0;
+    for (int index = 0; index < durationsNs.length; index++) {
+      ValueQuery.Value query =
+          new ValueQuery.Value(
+              new ValueKey(TYPE, sampledKeys.get(index) + keySuffix), OptionalLong.empty());
+      long startNs = System.nanoTime();
+      ValueWitness witness = prover.proveValue(query, timeMs);
+      byte[] json = Json.toBytes(new ValueProof(query, witness, head, List.of()));
+      durationsNs[index] = System.nanoTime() - startNs;
+      ValueAnswer.Value answer =
+          (ValueAnswer.Value) ValueVerifier.verifyAnswer(header, query, witness);
+      checkState(answer.key().isPresent() == isPresent);
+      maxByteCount =
+          Math.max(maxByteCount, json.length - witness.leaves().getFirst().countValueBytes());
+    }
+    Arrays.sort(durationsNs);
+    System.out.printf(
+        "%s: %d proofs, median %.2f ms, p99 %.2f ms, at most %d B%n",
+        name,
+        durationsNs.length,
+        durationsNs[durationsNs.length / 2] / 1e6,
+        durationsNs[durationsNs.length * 99 / 100] / 1e6,
+        maxByteCount);
   }
 }
