@@ -12,16 +12,17 @@ import coop.cirrane.core.vote.EpochView;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ public final class BlockLog implements AutoCloseable {
   private static final int MAX_FREE_SEGMENT_COUNT = 8;
 
   private final Path directory;
+  private final SecureRandom random = new SecureRandom();
 
   /** The highest view of each segment that holds an unpruned block, the active one included. */
   private final Map<Path, EpochView> lastViews = new HashMap<>();
@@ -84,7 +86,7 @@ public final class BlockLog implements AutoCloseable {
   }
 
   private Path createSegmentPath() {
-    return directory.resolve(UUID.randomUUID() + SEGMENT_SUFFIX);
+    return directory.resolve(HexFormat.of().toHexDigits(random.nextLong()) + SEGMENT_SUFFIX);
   }
 
   /** Returns when {@code blocks} are durable. */

@@ -19,7 +19,6 @@ import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.ledger.archive.DamagedBlockException;
-import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.ledger.table.StateReader;
 import coop.cirrane.ledger.table.StateSnapshot;
@@ -32,6 +31,7 @@ import coop.cirrane.node.storage.segment.SegmentLog;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
@@ -51,6 +51,8 @@ public final class DiskLedgerStore implements LedgerStore {
   private final StateReader state;
   private final StateReader index;
   private final BlockCache blocks;
+  private final RefetchedBlocks refetchedBlocks;
+  private volatile Map<Long, ArchivedBlock> orphanGapBlocks = Map.of();
   private final DecisionCache decisions = new DecisionCache();
   private final RecentBatchIndex recentBatches = new RecentBatchIndex();
   private final MerkleNodeCache merkleNodes = new MerkleNodeCache();
@@ -83,6 +85,7 @@ public final class DiskLedgerStore implements LedgerStore {
     state = database.getReader(Table.STATE);
     index = database.getReader(Table.INDEX);
     blocks = new BlockCache(log);
+    refetchedBlocks = new RefetchedBlocks(log.getDirectory());
     byte[] storedManifest = index.getState(IndexKeys.MANIFEST);
     manifest =
         storedManifest == null
@@ -317,11 +320,7 @@ public final class DiskLedgerStore implements LedgerStore {
 
   @Override
   public Optional<Block> findIntactBlock(long height) {
-    try {
-      return findHistoryBlock(height);
-    } catch (HistoryUnavailableException e) {
-      return Optional.empty();
-    }
+    return findChainBlock(height).map(ArchivedBlock::block);
   }
 
   @Override
@@ -374,6 +373,16 @@ public final class DiskLedgerStore implements LedgerStore {
     return manifest.holdsBlock(height) ? blocks.find(height) : Optional.empty();
   }
 
+  /** Like {@link #findArchivedBlock}, but it includes the {@link RefetchedBlocks}. */
+  Optional<ArchivedBlock> findChainBlock(long height) {
+    return manifest.holdsBlock(height) ? blocks.find(height) : refetchedBlocks.findBlock(height);
+  }
+
+  /** Adds blocks of peers, without their entries, to the orphans of {@link #readOrphanedChain}. */
+  void setOrphanGapBlocks(Map<Long, ArchivedBlock> blocksByHeight) {
+    orphanGapBlocks = Map.copyOf(blocksByHeight);
+  }
+
   /** Returns a block that has been taken out of the log. It may be of another chain. */
   Optional<ArchivedBlock> findOrphanedBlock(long height) {
     return Optional.ofNullable(log.getOrphans().readRecord(height))
@@ -393,18 +402,22 @@ public final class DiskLedgerStore implements LedgerStore {
 
   @Override
   public boolean mayHoldOrphanedBlock(long height) {
-    return log.getOrphans().mayHoldRecord(height);
+    return log.getOrphans().mayHoldRecord(height) || orphanGapBlocks.containsKey(height);
   }
 
   @Override
   public Optional<ChainSegment> readOrphanedChain(long fromHeight, int maxByteCount) {
     return collectChain(
-        this::findOrphanedBlock, fromHeight, maxByteCount, ChainSegment.MAX_BLOCK_COUNT);
+        height ->
+            Optional.ofNullable(orphanGapBlocks.get(height)).or(() -> findOrphanedBlock(height)),
+        fromHeight,
+        maxByteCount,
+        ChainSegment.MAX_BLOCK_COUNT);
   }
 
   @Override
   public Optional<ChainSegment> readChain(long fromHeight, int maxByteCount, int maxBlockCount) {
-    return collectChain(this::findArchivedBlock, fromHeight, maxByteCount, maxBlockCount);
+    return collectChain(this::findChainBlock, fromHeight, maxByteCount, maxBlockCount);
   }
 
   private Optional<ChainSegment> collectChain(
@@ -473,6 +486,10 @@ public final class DiskLedgerStore implements LedgerStore {
 
   DecisionCache getDecisions() {
     return decisions;
+  }
+
+  RefetchedBlocks getRefetchedBlocks() {
+    return refetchedBlocks;
   }
 
   BlockCache getBlocks() {

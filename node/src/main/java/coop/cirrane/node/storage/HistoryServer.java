@@ -16,6 +16,7 @@ import coop.cirrane.node.storage.StorageMessage.HoldingResponse;
 import coop.cirrane.node.storage.StorageMessage.ProvedBlock;
 import coop.cirrane.node.storage.StorageMessage.ReceiptRequest;
 import coop.cirrane.node.storage.StorageMessage.ReceiptResponse;
+import coop.cirrane.node.storage.StorageMessage.UnprovedBlockRequest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -39,6 +40,15 @@ record HistoryServer(LedgerStorage storage, boolean hasRetention, VerifiedRanges
           createPart(
               findBlock(new EntryReader(storage.getStore()), height)
                   .map(ProvedBlock::encode)
+                  .orElse(new byte[0]),
+              partIndex);
+      case UnprovedBlockRequest(long height, int partIndex) ->
+          createPart(
+              storage
+                  .getStore()
+                  .findArchivedBlock(height)
+                  .or(() -> storage.getStore().findOrphanedBlock(height))
+                  .map(ArchivedBlock::encode)
                   .orElse(new byte[0]),
               partIndex);
       case HoldingRequest(long fromHeight) -> new HoldingResponse(getArchivedHeight(fromHeight));

@@ -18,9 +18,12 @@ import coop.cirrane.node.storage.StorageMessage.BlockPartResponse;
 import coop.cirrane.node.storage.StorageMessage.BlocksRequest;
 import coop.cirrane.node.storage.StorageMessage.BlocksResponse;
 import coop.cirrane.node.storage.StorageMessage.ProvedBlock;
+import coop.cirrane.node.storage.StorageMessage.UnprovedBlockRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,10 +41,7 @@ record RepairFetcher(
   List<ArchivedBlock> fetchBlocks(long lastHeight, int count, Optional<ArchivedBlock> child) {
     BlocksRequest request =
         new BlocksRequest(lastHeight, Math.min(count, StorageMessage.MAX_BLOCK_COUNT));
-    for (String peerId :
-        Iterables.limit(
-            PeerOrder.drawPeerIds(storage.getLatestEpoch().snapshot(), ownNodeId),
-            MAX_PEER_COUNT)) {
+    for (String peerId : drawPeerIds()) {
       List<ArchivedBlock> blocks = new ArrayList<>();
       for (ProvedBlock proved : requestBlocks(peerId, request)) {
         if (blocks.size() == count
@@ -62,32 +62,80 @@ record RepairFetcher(
     return List.of();
   }
 
+  /**
+   * Returns the block before {@code child}, which need not be indexed on any node. It has no
+   * entries, and a head only if it closes an epoch.
+   */
+  Optional<ArchivedBlock> fetchParent(ArchivedBlock child) {
+    IntFunction<StorageMessage.Request> createRequest =
+        partIndex -> new UnprovedBlockRequest(child.height() - 1, partIndex);
+    for (String peerId : drawPeerIds()) {
+      Optional<ArchivedBlock> parent =
+          collectParts(
+                  peerId,
+                  sendRequest(peerId, createRequest.apply(0)),
+                  createRequest,
+                  ArchivedBlock::read)
+              .map(
+                  archived ->
+                      new ArchivedBlock(
+                          archived.block(),
+                          archived.head().filter(_ -> archived.header().closesEpoch()),
+                          List.of(),
+                          List.of(),
+                          List.of()))
+              .filter(archived -> isOnChain(archived, Optional.of(child)));
+      if (parent.isPresent() || Thread.currentThread().isInterrupted()) {
+        return parent;
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Iterable<String> drawPeerIds() {
+    return Iterables.limit(
+        PeerOrder.drawPeerIds(storage.getLatestEpoch().snapshot(), ownNodeId), MAX_PEER_COUNT);
+  }
+
+  private Optional<StorageMessage.Body> sendRequest(String peerId, StorageMessage.Request request) {
+    return peers.sendRequest(peerId, request, StorageMessage.Body.class).get();
+  }
+
   /** Returns one peer's unauthenticated blocks. */
   private List<ProvedBlock> requestBlocks(String peerId, BlocksRequest request) {
-    Optional<StorageMessage.Body> response =
-        peers.sendRequest(peerId, request, StorageMessage.Body.class).get();
+    Optional<StorageMessage.Body> response = sendRequest(peerId, request);
     if (response.orElse(null) instanceof BlocksResponse(List<ProvedBlock> blocks)) {
       return blocks;
     }
+    return collectParts(
+            peerId,
+            response,
+            partIndex -> new BlockPartRequest(request.lastHeight(), partIndex),
+            ProvedBlock::read)
+        .stream()
+        .toList();
+  }
+
+  /** Requests the parts after {@code firstResponse}, and decodes all of them. */
+  private <T> Optional<T> collectParts(
+      String peerId,
+      Optional<StorageMessage.Body> firstResponse,
+      IntFunction<StorageMessage.Request> createRequest,
+      Function<ByteReader, T> readValue) {
     List<byte[]> parts = new ArrayList<>();
+    Optional<StorageMessage.Body> response = firstResponse;
     while (response.orElse(null) instanceof BlockPartResponse(byte[] bytes)) {
       parts.add(bytes);
       response =
           bytes.length < StorageMessage.BLOCK_PART_BYTES
                   || parts.size() == StorageMessage.MAX_BLOCK_PART_COUNT
               ? Optional.empty()
-              : peers
-                  .sendRequest(
-                      peerId,
-                      new BlockPartRequest(request.lastHeight(), parts.size()),
-                      StorageMessage.Body.class)
-                  .get();
+              : sendRequest(peerId, createRequest.apply(parts.size()));
     }
     try {
-      return List.of(
-          ByteReader.decode(Bytes.concat(parts.toArray(byte[][]::new)), ProvedBlock::read));
+      return Optional.of(ByteReader.decode(Bytes.concat(parts.toArray(byte[][]::new)), readValue));
     } catch (DecodingException _) {
-      return List.of();
+      return Optional.empty();
     }
   }
 

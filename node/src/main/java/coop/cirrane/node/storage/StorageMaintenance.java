@@ -44,6 +44,12 @@ public final class StorageMaintenance implements AutoCloseable {
   private static final Duration FIRST_PRUNE_DELAY = Duration.ofSeconds(5);
   private static final Duration PRUNE_INTERVAL = Duration.ofMinutes(10);
 
+  /** A holder answers 50 requests a second, so 600 nodes must spread theirs. */
+  private static final Duration HOLDER_CHECK_INTERVAL = Duration.ofMinutes(1);
+
+  /** An index compaction can need this much of the disk. */
+  private static final int MIN_FREE_DISK_PERCENT = 15;
+
   /** One segment per interval is 19 GB a day. */
   private static final Duration SEGMENT_SCRUB_INTERVAL = Duration.ofMinutes(5);
 
@@ -62,7 +68,9 @@ public final class StorageMaintenance implements AutoCloseable {
   private final String nodeId;
   private final StoragePeers peers;
   private final Scrubber scrubber;
+  private final OrphanGapFetcher orphanGapFetcher;
   private final HistoryHolders holders;
+  private final PrunedHistoryMonitor prunedHistoryMonitor;
   private final HistoryPruner pruner;
   private final ReceiptVerifier verifier;
   private final Optional<Duration> retention;
@@ -99,8 +107,11 @@ public final class StorageMaintenance implements AutoCloseable {
     this.nodeId = nodeId;
     this.retention = retention;
     peers = new StoragePeers(send, new HistoryServer(storage, retention.isPresent()));
-    scrubber = new Scrubber(storage, new RepairFetcher(storage, scheme, peers, nodeId));
+    RepairFetcher fetcher = new RepairFetcher(storage, scheme, peers, nodeId);
+    scrubber = new Scrubber(storage, fetcher);
+    orphanGapFetcher = new OrphanGapFetcher(storage, fetcher);
     holders = new HistoryHolders(storage, peers, nodeId);
+    prunedHistoryMonitor = new PrunedHistoryMonitor(storage, holders, fetcher);
     pruner = new HistoryPruner(storage, holders);
     verifier = new ReceiptVerifier(scheme, storage.getLatestEpoch().genesis());
     lastScrubHeight = storage.getStore().getManifest().tip().height();
@@ -119,6 +130,8 @@ public final class StorageMaintenance implements AutoCloseable {
         TimeUnit.MILLISECONDS);
     scheduleTask(Duration.ZERO, GAP_QUERY_INTERVAL, this::queryGapHolders);
     scheduleTask(REPAIR_INTERVAL, this::repairReportedBlocks);
+    scheduleTask(
+        HOLDER_CHECK_INTERVAL, () -> prunedHistoryMonitor.checkHolders(MIN_FREE_DISK_PERCENT));
     scheduleTask(SEGMENT_SCRUB_INTERVAL, this::maintainNextSegment);
     scheduleTask(INDEX_SCRUB_INTERVAL, storage.getRocksDatabase()::verifyChecksums);
     // An early first run finishes an interrupted one, and frees space when the period was
@@ -138,6 +151,12 @@ public final class StorageMaintenance implements AutoCloseable {
             storage.getStore().getBlocks().getDamagedHeights(),
             Set::size)
         .description("Unreadable blocks that await repair")
+        .register(registry);
+    Gauge.builder(
+            "cirrane.storage.unconfirmed.pruned.blocks",
+            prunedHistoryMonitor,
+            PrunedHistoryMonitor::getUnconfirmedBlockCount)
+        .description("Pruned blocks that nodes with over a third of the weight no longer confirm")
         .register(registry);
     Gauge.builder(
             "cirrane.storage.first.held.index",
@@ -177,6 +196,7 @@ public final class StorageMaintenance implements AutoCloseable {
 
   void repairReportedBlocks() throws IOException {
     storage.getLog().getOrphans().discardFailedScans();
+    orphanGapFetcher.fetchMissingBlocks();
     lastLostHeight = scrubber.reportLostFiles();
     if (!storage.getStore().getBlocks().getDamagedHeights().isEmpty()) {
       scrubber.repairReportedBlocks();
@@ -279,6 +299,10 @@ public final class StorageMaintenance implements AutoCloseable {
 
   Scrubber getScrubber() {
     return scrubber;
+  }
+
+  PrunedHistoryMonitor getPrunedHistoryMonitor() {
+    return prunedHistoryMonitor;
   }
 
   HistoryPruner getPruner() {

@@ -32,7 +32,7 @@ record StorageMessage(long requestId, Body body) implements Encodable {
         version);
     return new StorageMessage(
         reader.readLong(),
-        switch (reader.readTag(9)) {
+        switch (reader.readTag(11)) {
           case 0 -> new BlocksRequest(reader.readLong(), reader.readCount(MAX_BLOCK_COUNT));
           case 1 -> new BlocksResponse(reader.readList(MAX_BLOCK_COUNT, ProvedBlock::read));
           case 2 ->
@@ -43,8 +43,12 @@ record StorageMessage(long requestId, Body body) implements Encodable {
           case 5 -> new ReceiptResponse(reader.readOptional(ReceiptBundle.Group::read));
           case 6 -> new HoldingRequest(reader.readLong());
           case 7 -> new BlockPartResponse(reader.readBytes(BLOCK_PART_BYTES));
-          default ->
+          case 8 ->
               new BlockPartRequest(reader.readLong(), reader.readCount(MAX_BLOCK_PART_COUNT - 1));
+          case 9 -> throw new DecodingException("storage message tag 9 is unused");
+          default ->
+              new UnprovedBlockRequest(
+                  reader.readLong(), reader.readCount(MAX_BLOCK_PART_COUNT - 1));
         });
   }
 
@@ -57,6 +61,8 @@ record StorageMessage(long requestId, Body body) implements Encodable {
       case BlocksResponse(List<ProvedBlock> blocks) -> writer.writeByte(1).writeList(blocks);
       case BlockPartRequest(long height, int partIndex) ->
           writer.writeByte(8).writeLong(height).writeCount(partIndex);
+      case UnprovedBlockRequest(long height, int partIndex) ->
+          writer.writeByte(10).writeLong(height).writeCount(partIndex);
       case BlockPartResponse(byte[] bytes) -> writer.writeByte(7).writeBytes(bytes);
       case HoldingRequest(long fromHeight) -> writer.writeByte(6).writeLong(fromHeight);
       case HoldingResponse(long archivedHeight) -> writer.writeByte(3).writeLong(archivedHeight);
@@ -90,6 +96,12 @@ record StorageMessage(long requestId, Body body) implements Encodable {
    * BlocksRequest}, and the last has fewer than {@link #BLOCK_PART_BYTES}.
    */
   record BlockPartResponse(byte[] bytes) implements Body {}
+
+  /**
+   * Asks for a {@link BlockPartResponse} with an encoded {@link ArchivedBlock}, which can come from
+   * an orphan. The requester holds its child, and needs neither a head nor a path.
+   */
+  record UnprovedBlockRequest(long height, int partIndex) implements Request {}
 
   /** Asks the peer to check its copies of the blocks from {@code fromHeight} on. */
   record HoldingRequest(long fromHeight) implements Request {}

@@ -3,6 +3,7 @@ package coop.cirrane.node.storage;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.ledger.Ledger;
@@ -72,14 +73,10 @@ class ScatteredDamageTest {
     }
   }
 
-  /**
-   * Expected failure: the second node should also supply block 40 if that has no head. Neither node
-   * can pass its damage without it. See journal/unindexed-damage-drops-history.md.
-   */
+  /** Without a head at block 40, the second node can supply no chain that contains it. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void knownIssueNoNodeSuppliesABlockThatDamageSeparatesFromItsHead(boolean hasHead)
-      throws Exception {
+  void fetchesABlockThatDamageSeparatesFromItsHead(boolean hasHead) throws Exception {
     try (LedgerStorage storage = sample.openStorage(firstData)) {
       Ledger ledger = storage.getLedger();
       sample.copyTo(ledger, 39);
@@ -95,6 +92,36 @@ class ScatteredDamageTest {
       assertEquals(Optional.empty(), first.getLedger().readOrphanedChain(40, 0));
       assertEquals(40, second.getLedger().getFinalizedState().height());
       assertEquals(hasHead, second.getLedger().readChain(40, 0).isPresent());
+
+      fetchOrphanGap(first, second);
+      ChainSegment segment = first.getLedger().readOrphanedChain(40, 0).orElseThrow();
+      assertEquals(
+          sample.chain().ledger().readChain(40, 0).orElseThrow().blocks().getFirst().hash(),
+          segment.blocks().getFirst().hash());
+      assertTrue(segment.verify(sample.scheme(), first.getLedger().getFinalizedState().epoch()));
+
+      // Only an orphan of the first node holds block 41.
+      fetchOrphanGap(second, first);
+      assertTrue(second.getLedger().readOrphanedChain(41, 0).isPresent());
+    }
+  }
+
+  @Test
+  void refusesAMissingBlockOfAnotherChain() throws IOException {
+    SampleLedger other = SampleLedger.createModelled();
+    other.addRandomBatches(new Random(2), 70, 3);
+    sample.openFilledStorage(firstData).close();
+    try (LedgerStorage first = rebuildWithDamage(firstData, 60);
+        LedgerStorage second = other.openFilledStorage(secondData)) {
+      fetchOrphanGap(first, second);
+      assertEquals(Optional.empty(), first.getLedger().readOrphanedChain(60, 0));
+    }
+  }
+
+  private void fetchOrphanGap(LedgerStorage storage, LedgerStorage peer) throws IOException {
+    try (StorageMaintenance maintenance =
+        TestRepairs.createMaintenance(storage, sample.scheme(), peer)) {
+      maintenance.repairReportedBlocks();
     }
   }
 

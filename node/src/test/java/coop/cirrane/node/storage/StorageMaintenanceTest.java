@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.Limits;
+import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteReader;
@@ -22,6 +23,7 @@ import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.VerificationException;
 import coop.cirrane.ledger.BallotLimits;
+import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.archive.ArchivedBlock;
@@ -327,6 +329,55 @@ class StorageMaintenanceTest {
   }
 
   @Test
+  void fetchesPrunedBlocksAgainWhileTheirHoldersHaveTooLittleWeight() throws Exception {
+    startNode();
+    pruneAll();
+    long prunedHeight = storage.getStore().getManifest().pruned().height();
+    PrunedHistoryMonitor monitor = maintenance.getPrunedHistoryMonitor();
+    monitor.checkHolders(0);
+    hasRetention = peerId -> !peerId.equals(TestNetwork.getNodeId(2));
+    monitor.checkHolders(0);
+    assertEquals(0, monitor.getUnconfirmedBlockCount(), "a confirmation lasts for its epoch");
+
+    changeEpoch();
+    monitor.checkHolders(100);
+    assertEquals(prunedHeight, monitor.getUnconfirmedBlockCount());
+    assertEquals(Optional.empty(), storage.getLedger().readChain(prunedHeight, 0), "a full disk");
+    // The first call gets three blocks, and the process after a restart gets the others.
+    editResponse =
+        response ->
+            response instanceof StorageMessage.BlocksResponse(var blocks)
+                ? new StorageMessage.BlocksResponse(
+                    blocks.stream()
+                        .filter(proved -> proved.archived().height() > prunedHeight - 3)
+                        .toList())
+                : response;
+    monitor.checkHolders(0);
+    assertEquals(Optional.empty(), storage.getLedger().readChain(1, 0));
+    editResponse = UnaryOperator.identity();
+    stopNode();
+    startNode();
+    maintenance.getPrunedHistoryMonitor().checkHolders(0);
+
+    try (LedgerStorage newHolder = sample.openStorage(directory.resolve("new"))) {
+      Ledger ledger = newHolder.getLedger();
+      for (long height = 1; height <= sample.getHeight(); height++) {
+        ChainSegment segment = storage.getLedger().readChain(height, 0).orElseThrow();
+        Block block = segment.blocks().getFirst();
+        assertTrue(segment.verify(sample.scheme(), ledger.getFinalizedState().epoch()));
+        assertEquals(block.hash(), storage.getStore().findIntactBlock(height).orElseThrow().hash());
+        ledger.commit(ledger.execute(ledger.getFinalizedState(), block), segment.findHead(block));
+      }
+      sample.assertComplete(newHolder);
+    }
+
+    hasRetention = _ -> false;
+    maintenance.getPrunedHistoryMonitor().checkHolders(0);
+    assertEquals(0, maintenance.getPrunedHistoryMonitor().getUnconfirmedBlockCount());
+    assertFalse(Files.exists(data.resolve("segments/refetched")));
+  }
+
+  @Test
   void keepsRecentEntriesThatWereAddedWhileAnOldProposalWasOpen() throws IOException {
     TestChain chain = sample.chain();
     var openBatch =
@@ -462,6 +513,13 @@ class StorageMaintenanceTest {
     maintenance.queryGapHolders();
     assertFalse(maintenance.isBackfillUrgent());
 
+    changeEpoch();
+    hasRetention = _ -> true;
+    maintenance.queryGapHolders();
+    assertTrue(maintenance.isBackfillUrgent());
+  }
+
+  private void changeEpoch() {
     TestChain chain = sample.chain();
     long epochNumber = storage.getLatestEpoch().number();
     chain.approveProposals(
@@ -470,9 +528,6 @@ class StorageMaintenanceTest {
     chain.commitEmptyBlock();
     sample.copyTo(storage.getLedger(), sample.getHeight());
     assertEquals(epochNumber + 1, storage.getLatestEpoch().number());
-    hasRetention = _ -> true;
-    maintenance.queryGapHolders();
-    assertTrue(maintenance.isBackfillUrgent());
   }
 
   @ParameterizedTest(name = "backfilledHeight={0}")

@@ -1,25 +1,36 @@
 package coop.cirrane.testbed.devnet;
 
 import static coop.cirrane.cli.CommandResult.runCommand;
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.google.common.collect.Iterables;
+import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Bytes;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.cli.CommandResult;
 import coop.cirrane.cli.weights.WeightTable;
+import coop.cirrane.core.block.SignedBlock;
+import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.receipt.Receipt;
+import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.node.CirraneNode;
 import coop.cirrane.node.config.NodeConfig;
+import coop.cirrane.node.disk.BlockLog;
+import coop.cirrane.node.disk.DurableFiles;
 import coop.cirrane.node.runtime.Resources;
 import coop.cirrane.node.storage.LedgerStorage;
 import coop.cirrane.node.storage.TestFiles;
+import coop.cirrane.node.storage.segment.SegmentContents;
+import coop.cirrane.node.storage.segment.SegmentLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
@@ -91,6 +102,31 @@ class DamagedDiskTest {
     TestFiles.flipBit(segment, Bytes.indexOf(Files.readAllBytes(segment), digest.toBytes()));
   }
 
+  /**
+   * Drops consensus's copies of the blocks that every ledger holds, as a longer ledger would have.
+   * A block that was notarized during the stop has no other copy, and stays.
+   */
+  private static void pruneBlockLogs(List<NodeConfig> configs) throws IOException {
+    List<Integer> heights = new ArrayList<>();
+    for (NodeConfig config : configs) {
+      Path segment = Iterables.getOnlyElement(TestFiles.listSegments(config.dataDirectory()));
+      try (SegmentContents contents = SegmentContents.readWholeFile(segment)) {
+        heights.add(contents.getCount());
+      }
+    }
+    for (NodeConfig config : configs) {
+      Path blockDirectory = config.dataDirectory().resolve("blocks");
+      try (BlockLog log = new BlockLog(blockDirectory)) {
+        List<SignedBlock> blocks = log.load();
+        MoreFiles.deleteDirectoryContents(blockDirectory);
+        log.append(
+            blocks.stream()
+                .filter(signed -> signed.block().header().height() > Collections.min(heights))
+                .toList());
+      }
+    }
+  }
+
   private static void awaitReceipts(Devnet devnet, Entry.Decision decision) throws IOException {
     for (DevnetNode node : devnet.readNodes()) {
       assertExitCode(
@@ -117,16 +153,62 @@ class DamagedDiskTest {
     List<NodeConfig> configs = nodes.stream().map(CirraneNode::getConfig).toList();
     nodes.forEach(CirraneNode::close);
     nodes.clear();
+    pruneBlockLogs(configs);
     for (NodeConfig config : configs) {
       damageBlock(config, nodes.size() < 2 ? first.proposalId() : last.proposalId());
       LedgerStorage.deleteDirectory(config.dataDirectory().resolve(LedgerStorage.INDEX_DIRECTORY));
-      // On a longer ledger, consensus has overwritten its copies of these blocks.
-      LedgerStorage.deleteDirectory(config.dataDirectory().resolve("blocks"));
       nodes.add(CirraneNode.start(config));
     }
 
     passProposal(devnet, "new");
     awaitReceipts(devnet, last);
+  }
+
+  /** Each node lacks one of two consecutive blocks, and only a later head proves them. */
+  @Test
+  void nodesExchangeBlocksThatDamageSeparatesFromTheirHead() throws IOException {
+    Devnet devnet = startNetwork();
+    awaitReceipts(devnet, passProposal(devnet, "first"));
+    Entry.Decision last = passProposal(devnet, "last");
+    awaitReceipts(devnet, last);
+    List<NodeConfig> configs = nodes.stream().map(CirraneNode::getConfig).toList();
+    nodes.forEach(CirraneNode::close);
+    nodes.clear();
+    pruneBlockLogs(configs);
+    for (NodeConfig config : configs) {
+      dropBlockAndFirstHeads(config, nodes.size() < 2 ? 1 : 2);
+      LedgerStorage.deleteDirectory(config.dataDirectory().resolve(LedgerStorage.INDEX_DIRECTORY));
+      nodes.add(CirraneNode.start(config));
+    }
+
+    passProposal(devnet, "new");
+    awaitReceipts(devnet, last);
+  }
+
+  /** Like a compaction, it removes the heads of the blocks 1 and 2. */
+  private static void dropBlockAndFirstHeads(NodeConfig config, long droppedHeight)
+      throws IOException {
+    Path segment = Iterables.getOnlyElement(TestFiles.listSegments(config.dataDirectory()));
+    try (SegmentContents contents = SegmentContents.readWholeFile(segment);
+        SegmentLog log =
+            new SegmentLog(DurableFiles.getParent(segment), LedgerStorage.MAX_SEGMENT_BYTES)) {
+      log.replaceFile(
+          1,
+          1L + contents.getCount(),
+          height -> {
+            ArchivedBlock archived =
+                ByteReader.decode(requireNonNull(contents.readRecord(height)), ArchivedBlock::read);
+            return height == droppedHeight
+                ? null
+                : new ArchivedBlock(
+                        archived.block(),
+                        archived.head().filter(_ -> height > 2),
+                        archived.entries(),
+                        archived.carriedProposals(),
+                        archived.snapshotChanges())
+                    .encode();
+          });
+    }
   }
 
   @Test

@@ -84,6 +84,31 @@ public final class OrphanFiles {
     return !findCandidates(height).isEmpty();
   }
 
+  /** Returns the height of the last intact record if it exceeds {@code height}, else that. */
+  public synchronized long findLastHeightAbove(long height) {
+    long lastHeight = height;
+    for (var entry :
+        pathsByFirstHeight.tailMap(height + 1 - SegmentFile.MAX_RECORD_COUNT, false).entrySet()) {
+      for (Path path : entry.getValue()) {
+        try (SegmentFile file = new SegmentFile(path, entry.getKey())) {
+          lastHeight = Math.max(lastHeight, entry.getKey() + scanFile(path, file).count() - 1);
+        } catch (IOException _) {
+          // The file is unreadable, or the operator has deleted it.
+        }
+      }
+    }
+    return lastHeight;
+  }
+
+  private SegmentFile.Scan scanFile(Path path, SegmentFile file) throws IOException {
+    SegmentFile.Scan scan = scans.get(path);
+    if (scan == null) {
+      scan = file.scan();
+      scans.put(path, scan);
+    }
+    return scan;
+  }
+
   private NavigableMap<Long, List<Path>> findCandidates(long height) {
     return pathsByFirstHeight.subMap(height - SegmentFile.MAX_RECORD_COUNT, false, height, true);
   }
@@ -120,8 +145,7 @@ public final class OrphanFiles {
         } catch (IOException _) {
           // The scan skips unreadable pages.
         }
-        scan = file.scan();
-        scans.put(path, scan);
+        scan = scanFile(path, file);
       }
       return index < scan.count() ? file.readPayload(scan.offsets()[index], height) : null;
     } catch (IOException _) {
