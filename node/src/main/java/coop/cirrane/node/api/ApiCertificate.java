@@ -41,12 +41,18 @@ final class ApiCertificate implements AutoCloseable {
     loaded = parseFiles(readFiles());
   }
 
-  void startPolling(MeterRegistry registry) {
+  static void registerMetrics(MeterRegistry registry, Optional<ApiCertificate> certificate) {
     Gauge.builder(
             "cirrane.api.certificate.expiry.timestamp.seconds",
-            () -> loaded.expiryTime.getEpochSecond())
-        .description("When the TLS certificate that the API serves expires")
+            () ->
+                certificate
+                    .map(served -> (double) served.loaded.expiryTime.getEpochSecond())
+                    .orElse(Double.POSITIVE_INFINITY))
+        .description("When the TLS certificate that the API serves expires; infinite without TLS")
         .register(registry);
+  }
+
+  void startPolling() {
     var _ =
         thread.scheduleWithFixedDelay(
             this::reloadIfChanged, POLL_INTERVAL_MS, POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
