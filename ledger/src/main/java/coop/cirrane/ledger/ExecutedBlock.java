@@ -1,24 +1,34 @@
 package coop.cirrane.ledger;
 
-import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.SnapshotChange;
+import coop.cirrane.ledger.table.MerkleNode;
+import coop.cirrane.ledger.table.StateChange;
 import java.util.List;
-import java.util.Optional;
 
 /** A valid block with its effects. Tail blocks are never executed. */
-public interface ExecutedBlock extends AppliedBlock {
+public interface ExecutedBlock extends BatchEffects {
+  Block block();
+
+  /** Returns the epoch of the block itself. */
+  Epoch epoch();
+
   LedgerState state();
 
-  /** Returns the decisions among {@link #entries}, ordered by opening height and position. */
+  /** Returns the entries that the block appends: decisions, offenses, then an epoch change. */
+  List<Entry> entries();
+
+  /** Returns the decisions among {@link #entries}, in order. */
   List<DecidedProposal> decisions();
 
-  /** Returns the batch that the block opens. It is empty for a boundary block, which opens none. */
-  Optional<Batch> openedBatch();
+  /** Returns the subtrees that the entries complete, the leaves included, in post-order. */
+  List<MerkleNode> merkleNodes();
 
-  /** Returns where the block adds ballots, by opening height. */
-  List<AddedBallots> addedBallots();
+  /** Returns the edits that produce the next snapshot; empty unless this is a boundary block. */
+  List<SnapshotChange> snapshotChanges();
 
-  UncountedBallots uncountedBallots();
-
-  /** Returns the opening hashes of the batches that leave the state. */
-  List<Digest> closedBatches();
+  /** Returns the block's writes to the state table, in order. */
+  List<StateChange> stateChanges();
 }

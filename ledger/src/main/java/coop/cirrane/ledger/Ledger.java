@@ -2,8 +2,10 @@ package coop.cirrane.ledger;
 
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.block.UpgradeConsent;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.evidence.Evidence;
@@ -26,7 +28,8 @@ public interface Ledger {
   Optional<Epoch> findEpoch(long epochNumber);
 
   /**
-   * Returns the batch that a final block opened, while it is in the finalized state. Thread-safe.
+   * Returns the batch that a final block opened, while it is in a finalized state of rules versions
+   * 1 to 3. Thread-safe.
    */
   Optional<PackedBatch> findPackedBatch(long openingHeight);
 
@@ -61,6 +64,13 @@ public interface Ledger {
 
   /** Like {@link #verifySignatures}, for inputs that are in no block yet. */
   boolean verifyInputs(Epoch epoch, BlockBody body);
+
+  /** Like {@link #verifySignatures}, for some parts of a block of rules version 4. */
+  boolean verifyParts(Epoch epoch, List<BodyPart> parts);
+
+  /** Builds the boundary block that ends rules versions 1 to 3. Checks no signature. */
+  ExecutedBlock buildUpgrade(
+      LedgerState parent, long view, int leaderIndex, long timestampMs, UpgradeConsent consent);
 
   /** Starts a child of {@code parent}. Requires {@code timestampMs >= parent.timestampMs()}. */
   BlockBuilder startBlock(LedgerState parent, long view, int leaderIndex, long timestampMs);

@@ -8,8 +8,6 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.ledger.governance.PendingChanges;
 import coop.cirrane.ledger.table.KeyValue;
-import java.util.Collection;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 
@@ -17,7 +15,7 @@ import java.util.Optional;
  * The state after one block, which need not be final. It is valid on the replica thread while the
  * block is the finalized tip or a descendant of it.
  */
-public interface LedgerState {
+public interface LedgerState extends BatchState {
   /** Returns the epoch of the next block: after a boundary block, the next epoch. */
   Epoch epoch();
 
@@ -76,22 +74,6 @@ public interface LedgerState {
    */
   boolean hasOffense(String nodeId);
 
-  Optional<Batch> findBatch(Digest openingHash);
-
-  /**
-   * Returns a lazy view of the batches that accept ballots, oldest first, carried ones included.
-   */
-  Collection<Batch> getBatches();
-
-  /** Returns the same batches lazily, in the opposite order. */
-  Iterator<Batch> iterateBatchesNewestFirst();
-
-  /** Returns the batches with open proposals lazily, by their earliest deadline. */
-  Iterator<Batch> iterateOpenBatchesByDeadline();
-
-  /** Returns the sequence number that the node's next {@link LateBallots} must have. */
-  int getLateBallotSequence(int nodeIndex);
-
   Optional<KeyValue> findValue(String type, String key);
 
   /**
@@ -105,9 +87,6 @@ public interface LedgerState {
 
   /** Returns whether the next block is due without any input, as an epoch boundary is. */
   boolean hasQueuedWork();
-
-  /** Returns whether a child block with this time may hold a node's request for a new epoch. */
-  boolean acceptsEpochRequest(int nodeIndex, long timestampMs);
 
   /** Returns whether an open proposal's deadline is before {@code timestampMs}. */
   boolean hasDueExpiry(long timestampMs);

@@ -181,7 +181,7 @@ class BallotLimitsTest {
             });
 
     assertEquals(Outcome.PASSED, block.decisions().getFirst().decision().outcome());
-    assertEquals(Optional.empty(), block.decisions().getFirst().withdrawal());
+    assertEquals(Optional.empty(), ((BatchDecision) block.decisions().getFirst()).withdrawal());
   }
 
   @Test

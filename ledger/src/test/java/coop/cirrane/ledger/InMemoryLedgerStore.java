@@ -1,7 +1,5 @@
 package coop.cirrane.ledger;
 
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.ChainSegment;
@@ -9,7 +7,6 @@ import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
-import coop.cirrane.ledger.engine.BlockOutcome;
 import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.ledger.table.StateSnapshot;
 import java.util.ArrayList;
@@ -164,30 +161,9 @@ public final class InMemoryLedgerStore implements LedgerStore {
                   .getOrDefault(added.openingHash(), TreePMap.empty())
                   .plus(height, added));
     }
-    appendBlock(block, block.stateChanges(), head, ballotsByBatch, checks);
-  }
-
-  /** Appends a block of rules version 4. */
-  public synchronized void appendOutcome(
-      BlockOutcome block, List<StateChange> indexChanges, Optional<Head> head) {
-    appendBlock(
-        block,
-        ImmutableList.copyOf(Iterables.concat(block.stateChanges(), indexChanges)),
-        head,
-        contents.ballotsByBatch,
-        List.of());
-  }
-
-  private void appendBlock(
-      AppliedBlock block,
-      List<StateChange> changes,
-      Optional<Head> head,
-      PMap<Digest, PSortedMap<Long, AddedBallots>> ballotsByBatch,
-      List<BallotChecks> checks) {
-    long height = block.block().header().height();
     setContents(
         new Contents(
-            contents.applyChanges(changes),
+            contents.applyChanges(block.stateChanges()),
             contents.blocks.plus(height, block.block()),
             contents.entriesByHeight.plus(height, block.entries()),
             ballotsByBatch,

@@ -197,7 +197,8 @@ class TallyRulesTest {
               assertTrue(builder.addBallots(batch, chain.signSheet(batch, "y-", 0, 1, 2, 3, 4)));
             });
     assertEquals(List.of(Outcome.PASSED, Outcome.WITHDRAWN), listOutcomes(block));
-    assertEquals(Optional.of(withdrawal), block.decisions().getLast().withdrawal());
+    assertEquals(
+        Optional.of(withdrawal), ((BatchDecision) block.decisions().getLast()).withdrawal());
     assertEquals(
         Rejection.Code.NOT_OPEN, chain.getState().checkWithdrawal(withdrawal).orElseThrow().code());
     assertEquals(List.of(), chain.approveBatch(batch).entries());

@@ -19,6 +19,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.AddedBallots;
 import coop.cirrane.ledger.Batch;
+import coop.cirrane.ledger.BatchDecision;
 import coop.cirrane.ledger.DecidedProposal;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
@@ -455,7 +456,7 @@ public final class BallotCaster {
       }
     }
     executed.decisions().stream()
-        .map(decided -> decided.batch().openingHash())
+        .map(decided -> decided.packed().openingHash())
         .distinct()
         .map(openingHash -> ballots.findBatch(openingHash, context.getEpochNumber()))
         .filter(Objects::nonNull)
@@ -466,7 +467,7 @@ public final class BallotCaster {
   /** Readers show no ballot from before the deciding epoch, so such dissent is due once more. */
   private void trackVoidedDissent(ExecutedBlock executed) {
     for (DecidedProposal decided : executed.decisions()) {
-      Batch batch = decided.batch();
+      Batch batch = ((BatchDecision) decided).batch();
       OwnBatch own =
           batch.openingHeader().epoch() < context.getEpochNumber()
               ? ballots.findBatch(batch.openingHash(), context.getEpochNumber())

@@ -1,13 +1,14 @@
 package coop.cirrane.ledger.engine;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.SnapshotChange;
 import coop.cirrane.core.evidence.Evidence;
-import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.ledger.AppliedBlock;
-import coop.cirrane.ledger.PackedBatch;
+import coop.cirrane.ledger.DecidedProposal;
+import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.page.PageLayout;
 import coop.cirrane.ledger.table.MerkleNode;
 import coop.cirrane.ledger.table.StateChange;
@@ -28,7 +29,7 @@ public record BlockOutcome(
     Epoch epoch,
     EngineState state,
     List<Entry> entries,
-    List<Decided> decisions,
+    List<DecidedProposal> decisions,
     List<Evidence> evidence,
     List<PageLayout> votedPages,
     long ballotCount,
@@ -37,15 +38,21 @@ public record BlockOutcome(
     List<MerkleNode> headerLogNodes,
     List<SnapshotChange> snapshotChanges,
     List<StateChange> stateChanges)
-    implements AppliedBlock {
-  /** A decision, and the batch from which its proposal can be read. */
-  public record Decided(Entry entry, PackedBatch batch) {
-    public Entry.Decision decision() {
-      return (Entry.Decision) entry.content();
-    }
-
-    public SignedProposal getProposal() {
-      return batch.getProposal(decision().position());
-    }
+    implements ExecutedBlock {
+  BlockOutcome addStateChanges(List<StateChange> changes) {
+    return new BlockOutcome(
+        block,
+        epoch,
+        state,
+        entries,
+        decisions,
+        evidence,
+        votedPages,
+        ballotCount,
+        load,
+        merkleNodes,
+        headerLogNodes,
+        snapshotChanges,
+        ImmutableList.copyOf(Iterables.concat(stateChanges, changes)));
   }
 }

@@ -5,10 +5,15 @@ import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.NumberedWithdrawal;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.vote.Views;
+import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.OpenBatch;
+import coop.cirrane.ledger.OpenPosition;
 import coop.cirrane.ledger.Rejection;
 import coop.cirrane.ledger.governance.PendingChanges;
 import coop.cirrane.ledger.page.PageEditor;
@@ -28,13 +33,14 @@ import coop.cirrane.ledger.values.ValueMap;
 import coop.cirrane.ledger.voter.Voters;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The state after one block, which need not be final. Its contents never change. It is valid on the
  * engine's thread while the block is the finalized tip or a descendant of it.
  */
-public final class EngineState {
+public final class EngineState implements LedgerState {
   /** How far {@link #hasDueExpiry} looks ahead, so that a later call needs no scan. */
   private static final long EXPIRY_LOOKAHEAD_MS = 1_000;
 
@@ -42,6 +48,7 @@ public final class EngineState {
   final Overlay overlay;
   final StateRoot root;
   final PageTable pages;
+  final OpenNumberIndex openIndex;
 
   private final @Nullable BlockHeader header;
   private final Digest blockHash;
@@ -66,7 +73,9 @@ public final class EngineState {
       StateRoot root,
       PageTable pages,
       Voters voters,
-      ValueMap values) {
+      ValueMap values,
+      OpenNumberIndex openIndex) {
+    this.openIndex = openIndex;
     this.context = context;
     this.overlay = overlay;
     this.header = header;
@@ -78,7 +87,7 @@ public final class EngineState {
     blockHash = header == null ? context.genesis.ledgerId() : header.computeHash();
   }
 
-  /** Returns the epoch of the next block: after a boundary block, the next epoch. */
+  @Override
   public Epoch epoch() {
     return epoch;
   }
@@ -88,24 +97,27 @@ public final class EngineState {
     return Optional.ofNullable(header);
   }
 
+  @Override
   public long height() {
     return header == null ? 0 : header.height();
   }
 
-  /** Returns the block's hash, or the ledger ID at height 0. */
+  @Override
   public Digest blockHash() {
     return blockHash;
   }
 
-  /** Returns the block's view, or {@link Views#BASE_VIEW} if {@link #epoch} has no block yet. */
+  @Override
   public long view() {
     return header == null || header.closesEpoch() ? Views.BASE_VIEW : header.view();
   }
 
+  @Override
   public long timestampMs() {
     return header == null ? 0 : header.timestampMs();
   }
 
+  @Override
   public long ledgerSize() {
     return root.entries().size();
   }
@@ -135,12 +147,12 @@ public final class EngineState {
     return !root.pendingChanges().isEmpty();
   }
 
-  /** Returns whether the next block is due without any input. */
+  @Override
   public boolean hasQueuedWork() {
     return isBoundaryDue() || getCursors().hasWork() || getChainRow().conversionKey().isPresent();
   }
 
-  /** Returns whether an open proposal's deadline is before {@code timestampMs}. */
+  @Override
   public boolean hasDueExpiry(long timestampMs) {
     if (minDeadlineMs < timestampMs) {
       long endMs = timestampMs + EXPIRY_LOOKAHEAD_MS;
@@ -155,7 +167,7 @@ public final class EngineState {
     return minDeadlineMs < timestampMs;
   }
 
-  /** Returns a copy of the passed changes that the next boundary applies, for any one thread. */
+  @Override
   public PendingChanges copyPendingChanges() {
     return new PendingChanges(epoch.snapshot(), root.pendingChanges(), context.scheme);
   }
@@ -172,29 +184,71 @@ public final class EngineState {
         .toList();
   }
 
+  /** Returns the number of a proposal that has no outcome. */
+  public OptionalLong findOpenNumber(Digest proposalId) {
+    return openIndex.findNumber(this, proposalId);
+  }
+
+  @Override
+  public Optional<OpenPosition> findOpenPosition(Digest proposalId) {
+    OptionalLong number = findOpenNumber(proposalId);
+    if (number.isEmpty()) {
+      return Optional.empty();
+    }
+    PageView page = findPage(number.getAsLong()).orElseThrow();
+    return Optional.of(
+        new OpenPosition(
+            page.batch().openingHash(),
+            page.batch().openingHeader().height(),
+            (int) (number.getAsLong() - page.layout().firstNumber())));
+  }
+
+  @Override
+  public List<OpenBatch> listOpenBatches(long firstHeight, boolean isBackward, int maxCount) {
+    return PageListing.listOpenBatches(this, firstHeight, isBackward, maxCount);
+  }
+
+  @Override
+  public boolean needsUpgrade() {
+    return false;
+  }
+
+  @Override
+  public boolean isSupported() {
+    return epoch.rulesVersion() == RulesVersion.FOURTH;
+  }
+
+  @Override
   public int getOpenProposalCount() {
     return pages.usage().getTotalProposalCount();
   }
 
-  /** Returns the height of the oldest block that the state still reads, or else its own. */
+  @Override
   public long getOldestReferencedHeight() {
     return Math.min(
         findPage(0).map(page -> page.batch().openingHeader().height()).orElse(height()),
         pages.findFirstReplayedHeight().orElse(height()));
   }
 
-  /** Returns why a block with {@code timestampMs} cannot open the proposal. Checks no signature. */
+  @Override
   public Optional<Rejection> checkProposal(SignedProposal proposal, long timestampMs) {
     long blockTimeMs = Math.max(timestampMs, timestampMs());
+    // A proposal stays open after its deadline until its turn, and a retry must get its outcome.
+    if (proposal.proposal().deadlineMs() < blockTimeMs
+        && findOpenNumber(proposal.id()).isPresent()) {
+      return ProposalRules.reject(
+          Rejection.Code.DUPLICATE, "proposal %s is already open", proposal.id());
+    }
     return ProposalRules.checkProposal(epoch, overlay, proposal, blockTimeMs)
         .or(() -> getAdmissions().checkProposal(proposal, blockTimeMs));
   }
 
-  /** Returns whether the chain holds the proposal, provided that its deadline has not passed. */
+  @Override
   public boolean containsProposal(SignedProposal proposal) {
     return overlay.hasOpened(OpenedId.of(proposal));
   }
 
+  @Override
   public QuotaStatus getQuotaStatus(long timestampMs) {
     return getAdmissions().createStatus(Math.max(timestampMs, timestampMs()));
   }
@@ -228,13 +282,13 @@ public final class EngineState {
     return bucket.load(overlay, epoch.snapshot(), timestampMs).getWaitMs(nodeIndex);
   }
 
-  /** Returns why a block with {@code timestampMs} cannot hold the input. Checks no signature. */
-  public Optional<Rejection> checkWithdrawal(NumberedWithdrawal input, long timestampMs) {
-    long blockTimeMs = Math.max(timestampMs, timestampMs());
+  @Override
+  public Optional<Rejection> checkWithdrawal(Withdrawal withdrawal) {
+    long number = findOpenNumber(withdrawal.proposalId()).orElse(nextNumber());
     return checkWithdrawal(
-        new PageEdits(pages, height() + 1, blockTimeMs).findContainingPage(input.proposalNumber()),
-        input,
-        blockTimeMs);
+        new PageEdits(pages, height() + 1, timestampMs()).findContainingPage(number),
+        new NumberedWithdrawal(number, withdrawal),
+        timestampMs());
   }
 
   Optional<Rejection> checkWithdrawal(
@@ -262,17 +316,17 @@ public final class EngineState {
         page.batch().openingHeader().epoch());
   }
 
-  /** Returns whether the next block can hold the evidence. Checks no signature. */
+  @Override
   public boolean isNewEvidence(Evidence evidence) {
     return new EvidenceLog(this, overlay).isNew(evidence);
   }
 
-  /** Returns whether the node that has or last had this ID has an offense. Conflicts are none. */
+  @Override
   public boolean hasOffense(String nodeId) {
     return context.offenders.hasOffense(epoch, overlay, nodeId);
   }
 
-  /** Returns the highest version of a key, which may not be in force yet. */
+  @Override
   public Optional<KeyValue> findValue(String type, String key) {
     return values
         .findLatest(type, key)

@@ -25,30 +25,17 @@ import coop.cirrane.ledger.state.Overlay;
 import coop.cirrane.ledger.state.StateContext;
 import coop.cirrane.ledger.state.StateRoot;
 import coop.cirrane.ledger.state.Tip;
-import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.ledger.values.ValueStore;
 import coop.cirrane.ledger.voter.Voters;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 
 /**
  * The deterministic state machine of rules version 4 over a store. One thread calls it, except
  * where noted.
  */
 public final class LedgerEngine {
-  /** Stores a final block. */
-  @FunctionalInterface
-  public interface BlockSink {
-    /**
-     * Appends the block with its state changes and {@code indexChanges}, atomically. A boundary
-     * block comes with {@code head}.
-     */
-    void append(BlockOutcome outcome, List<StateChange> indexChanges, Optional<Head> head);
-  }
-
   private final StateContext context;
-  private final BlockSink sink;
   private final ValueStore valueStore;
   private final OpenNumberIndex openIndex;
   private volatile EngineState finalizedState;
@@ -57,9 +44,12 @@ public final class LedgerEngine {
    * Loads the finalized state. Requires a genesis of rules version 4, or a store whose last block
    * has that version or is the boundary that starts it.
    */
-  public LedgerEngine(Genesis genesis, SignatureScheme scheme, LedgerStore store, BlockSink sink) {
-    this.sink = sink;
-    context = new StateContext(genesis, scheme, store, RulesVersion.FOURTH);
+  public LedgerEngine(Genesis genesis, SignatureScheme scheme, LedgerStore store) {
+    this(new StateContext(genesis, scheme, store, RulesVersion.FOURTH));
+  }
+
+  public LedgerEngine(StateContext context) {
+    this.context = context;
     valueStore = new ValueStore(context.table, context.limits);
     openIndex = new OpenNumberIndex(context);
     finalizedState = loadState();
@@ -92,7 +82,8 @@ public final class LedgerEngine {
         PageTable.load(context, overlay, header, epoch),
         Voters.load(
             overlay, epoch.snapshot(), height, header == null ? Digest.ZERO : header.computeHash()),
-        valueStore.load());
+        valueStore.load(),
+        openIndex);
   }
 
   /** Callable from any thread; see {@link EngineState} for the use of the result. */
@@ -107,11 +98,6 @@ public final class LedgerEngine {
         : Optional.of(context.epochs.getEpoch(epochNumber));
   }
 
-  /** Returns the number of a proposal that has no outcome in {@code state}. */
-  public OptionalLong findOpenNumber(EngineState state, Digest proposalId) {
-    return openIndex.findNumber(checkCurrent(state), proposalId);
-  }
-
   /** Starts a child of {@code parent}. Requires {@code timestampMs >= parent.timestampMs()}. */
   public BlockExecutor startBlock(EngineState parent, long timestampMs) {
     checkArgument(
@@ -119,7 +105,7 @@ public final class LedgerEngine {
         "timestampMs %s is before the parent's %s",
         timestampMs,
         parent.timestampMs());
-    if (parent.epoch().rulesVersion() > RulesVersion.FOURTH) {
+    if (!parent.isSupported()) {
       throw new UnsupportedRulesException(parent.epoch().number(), parent.epoch().rulesVersion());
     }
     return new BlockExecutor(checkCurrent(parent), timestampMs);
@@ -158,8 +144,7 @@ public final class LedgerEngine {
       case BodyPart.Proposals(List<SignedProposal> inputs) ->
           SignedProposal.verifyAll(scheme, ledgerId, inputs);
       case BodyPart.Records(List<RangeRecord> inputs) ->
-          inputs.stream().mapToLong(RecordBudget::getSignatureCost).sum() <= RecordBudget.MAX_COST
-              && RangeRecord.verifyAll(scheme, epoch, inputs);
+          isWithinCost(List.of(part)) && RangeRecord.verifyAll(scheme, epoch, inputs);
       case BodyPart.Withdrawals(List<NumberedWithdrawal> inputs) ->
           inputs.stream().allMatch(input -> input.withdrawal().verify(scheme, ledgerId));
       case BodyPart.EvidenceList(List<Evidence> inputs) ->
@@ -168,6 +153,21 @@ public final class LedgerEngine {
           inputs.stream().allMatch(fence -> fence.verify(scheme, epoch));
       case BodyPart.Upgrade _ -> false;
     };
+  }
+
+  /** Like {@link #verifyPart}. It checks nothing if the records exceed the cost of any block. */
+  public boolean verifyParts(Epoch epoch, List<BodyPart> parts) {
+    return isWithinCost(parts) && parts.stream().allMatch(part -> verifyPart(epoch, part));
+  }
+
+  private static boolean isWithinCost(List<BodyPart> parts) {
+    long cost = 0;
+    for (BodyPart part : parts) {
+      if (part instanceof BodyPart.Records(List<RangeRecord> records)) {
+        cost += records.stream().mapToLong(RecordBudget::getSignatureCost).sum();
+      }
+    }
+    return cost <= RecordBudget.MAX_COST;
   }
 
   private boolean verifyEvidence(Epoch epoch, Evidence evidence) {
@@ -198,7 +198,9 @@ public final class LedgerEngine {
             : !header.closesEpoch(),
         "head must finalize %s, and is required for a boundary block",
         outcome.block());
-    sink.append(outcome, openIndex.listChanges(outcome, finalizedState.needsConversion()), head);
+    context.storeBlock.accept(
+        outcome.addStateChanges(openIndex.listChanges(outcome, finalizedState.needsConversion())),
+        head);
     context.finalizedHeight = state.height();
     state.overlay.release(state.timestampMs());
     state.pages.commit(header);

@@ -2,6 +2,7 @@ package coop.cirrane.ledger.engine;
 
 import com.google.common.primitives.Longs;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.ledger.DecidedProposal;
 import coop.cirrane.ledger.page.PageView;
 import coop.cirrane.ledger.state.StateContext;
 import coop.cirrane.ledger.table.EngineKeys;
@@ -70,7 +71,7 @@ final class OpenNumberIndex {
               StateKeys.forOpenProposal(Digest.ZERO), StateKeys.forLegacyTerms(0)));
     }
     Set<Long> indexedNumbers = new TreeSet<>();
-    for (BlockOutcome.Decided decided : outcome.decisions()) {
+    for (DecidedProposal decided : outcome.decisions()) {
       long number = decided.decision().count().orElseThrow().proposalNumber();
       if (number < endNumber) {
         changes.add(table.createDelete(createKey(decided.decision().proposalId())));

@@ -7,6 +7,7 @@ import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.DecidedProposal;
 import coop.cirrane.ledger.governance.PendingChanges;
 import coop.cirrane.ledger.page.PageEditor;
 import coop.cirrane.ledger.page.PageLayout;
@@ -39,7 +40,7 @@ final class PageDecider {
   /** A change with an effective time rewrites its key's whole schedule. */
   private static final int SCHEDULED_CHANGE_WORK = 4;
 
-  final List<BlockOutcome.Decided> decisions = new ArrayList<>();
+  final List<DecidedProposal> decisions = new ArrayList<>();
   final PendingChanges pendingChanges;
 
   private final Epoch epoch;
@@ -246,6 +247,6 @@ final class PageDecider {
                         verdict.count.thresholds.epoch.number(),
                         Math.min(timestampMs, page.layout().getDeadlineMs(position)),
                         result.previousIndexes()))));
-    decisions.add(new BlockOutcome.Decided(entry, page.batch()));
+    decisions.add(new PageDecision(entry, page.batch()));
   }
 }

@@ -10,6 +10,7 @@ import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.ledger.Batch;
+import coop.cirrane.ledger.BatchDecision;
 import coop.cirrane.ledger.DecidedProposal;
 import coop.cirrane.ledger.governance.PendingChanges;
 import coop.cirrane.ledger.state.AdmissionEpochs;
@@ -164,7 +165,7 @@ final class OutcomeEvaluator {
                 application.furtherKeyVersions()));
     Withdrawal withdrawal = outcome == Outcome.WITHDRAWN ? update.findWithdrawal(position) : null;
     decisions.add(
-        new DecidedProposal(
+        new BatchDecision(
             entry, signed, view, Optional.ofNullable(withdrawal), application.previousIndex()));
   }
 }

@@ -232,7 +232,8 @@ public final class ChainState implements LedgerState {
         item != null && listed.size() < maxCount;
         item = isBackward ? all.lowerEntry(item.getKey()) : all.higherEntry(item.getKey())) {
       if (item.getValue().hasOpenProposals()) {
-        listed.add(new OpenBatchView(item.getValue().contents(), item.getValue().open()));
+        listed.add(
+            new OpenBatchView(item.getValue().contents(), item.getValue().open().positions()));
       }
     }
     return listed;

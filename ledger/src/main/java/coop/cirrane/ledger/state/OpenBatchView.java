@@ -4,12 +4,11 @@ import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.OpenBatch;
 import coop.cirrane.ledger.terms.BatchTerms;
-import coop.cirrane.ledger.terms.OpenProposals;
 import java.util.BitSet;
 import java.util.List;
 
 /** A final batch for a listing. Thread-safe. */
-record OpenBatchView(BatchContents contents, OpenProposals open) implements OpenBatch {
+public record OpenBatchView(BatchContents contents, BitSet open) implements OpenBatch {
   @Override
   public BlockHeader openingHeader() {
     return contents.openingHeader();
@@ -17,7 +16,7 @@ record OpenBatchView(BatchContents contents, OpenProposals open) implements Open
 
   @Override
   public BitSet selectPositions(Filter filter) {
-    BitSet positions = (BitSet) open.positions().clone();
+    BitSet positions = (BitSet) open.clone();
     BatchTerms terms = contents.findTerms().orElse(BatchTerms.EMPTY);
     for (int position = 0; position < terms.size(); position++) {
       BatchTerms.Category category = terms.getCategory(position);

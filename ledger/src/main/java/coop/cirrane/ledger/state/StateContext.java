@@ -70,6 +70,11 @@ public final class StateContext {
     epochs = new EpochHistory(genesis, store);
   }
 
+  /** Returns a context of the same state with empty caches, for a state that is loaded again. */
+  public StateContext reopen() {
+    return new StateContext(genesis, scheme, store, latestRulesVersion, table, storeBlock);
+  }
+
   /** Returns a final block from the history or from a checkpoint's rows. Thread-safe. */
   public Optional<Block> findStoredBlock(long height, Digest hash) {
     return store

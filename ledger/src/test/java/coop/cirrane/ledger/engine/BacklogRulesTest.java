@@ -14,6 +14,7 @@ import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.BallotLimits;
+import coop.cirrane.ledger.DecidedProposal;
 import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.quota.OpenLimits;
 import coop.cirrane.ledger.table.EngineKeys;
@@ -90,10 +91,10 @@ class BacklogRulesTest {
     chain.advanceTime(1_001);
     chain.commitEmptyBlock();
     chain.restart();
-    List<BlockOutcome.Decided> overdue = chain.commitQueuedWork();
+    List<DecidedProposal> overdue = chain.commitQueuedWork();
 
     assertFalse(overdue.isEmpty());
-    for (BlockOutcome.Decided decided : overdue) {
+    for (DecidedProposal decided : overdue) {
       Entry.Decision.Count count = decided.decision().count().orElseThrow();
       assertEquals(Outcome.PASSED, decided.decision().outcome());
       assertEquals(80, decided.decision().yesWeight());
@@ -122,7 +123,7 @@ class BacklogRulesTest {
             chain.signRecord(plain, "y", 0, 1, 2, 3),
             chain.signRecord(atomic, "n".repeat(ATOMIC_COUNT), 4));
     chain.restart();
-    List<BlockOutcome.Decided> rest = chain.commitQueuedWork();
+    List<DecidedProposal> rest = chain.commitQueuedWork();
 
     assertEquals(
         expiring, second.decisions().getLast().decision().count().orElseThrow().proposalNumber());

@@ -24,6 +24,7 @@ import coop.cirrane.core.range.Anchor;
 import coop.cirrane.core.range.Fence;
 import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.core.range.RangeRecord;
+import coop.cirrane.ledger.DecidedProposal;
 import coop.cirrane.ledger.InvalidBlockException;
 import coop.cirrane.ledger.Rejection;
 import coop.cirrane.ledger.TestNetwork;
@@ -39,7 +40,7 @@ import org.junit.jupiter.api.Test;
 class BallotRulesTest {
   private final EngineChain chain = EngineChain.createFenced(20, 20, 20, 20, 20);
 
-  private static List<Outcome> listOutcomes(List<BlockOutcome.Decided> decisions) {
+  private static List<Outcome> listOutcomes(List<DecidedProposal> decisions) {
     return decisions.stream().map(decided -> decided.decision().outcome()).toList();
   }
 
@@ -81,7 +82,7 @@ class BallotRulesTest {
   void aPassedEntryNamesThePreviousOneOfItsKey() {
     long first =
         chain.openProposals(chain.createPlainProposal(9_000), chain.createPlainProposal(9_000));
-    List<BlockOutcome.Decided> decisions = chain.vote(first, "yy", 0, 1, 2, 3).decisions();
+    List<DecidedProposal> decisions = chain.vote(first, "yy", 0, 1, 2, 3).decisions();
 
     assertEquals(
         List.of(List.of(-1L), List.of(0L)),

@@ -35,6 +35,7 @@ import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.crypto.BlsSigner;
 import coop.cirrane.crypto.Ed25519Signer;
+import coop.cirrane.ledger.DecidedProposal;
 import coop.cirrane.ledger.InMemoryLedgerStore;
 import coop.cirrane.ledger.InvalidBlockException;
 import coop.cirrane.ledger.PackedBatch;
@@ -93,7 +94,7 @@ public final class EngineChain {
   }
 
   private LedgerEngine createEngine(InMemoryLedgerStore target) {
-    return new LedgerEngine(network.genesis(), network.scheme(), target, target::appendOutcome);
+    return new LedgerEngine(network.genesis(), network.scheme(), target);
   }
 
   public TestNetwork network() {
@@ -184,8 +185,8 @@ public final class EngineChain {
 
   /** Commits empty blocks until no work is queued, and returns their decisions. */
   @CanIgnoreReturnValue
-  public List<BlockOutcome.Decided> commitQueuedWork() {
-    List<BlockOutcome.Decided> decisions = new ArrayList<>();
+  public List<DecidedProposal> commitQueuedWork() {
+    List<DecidedProposal> decisions = new ArrayList<>();
     for (int count = 0; getState().hasQueuedWork() || getState().hasDueExpiry(timeMs); count++) {
       checkState(count < 1_000, "the queued work does not end");
       decisions.addAll(commitEmptyBlock().decisions());

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.collect.Lists;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.NumberedWithdrawal;
 import coop.cirrane.core.entry.Entry;
@@ -16,6 +17,7 @@ import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.core.range.Anchor;
 import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.core.range.RangeRecord;
+import coop.cirrane.ledger.DecidedProposal;
 import coop.cirrane.ledger.InMemoryLedgerStore;
 import coop.cirrane.ledger.MemoryLimits;
 import coop.cirrane.ledger.TestNetwork;
@@ -26,11 +28,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -111,9 +115,9 @@ class RandomChainTest {
               }
             });
     Map<Long, ReferenceRules.Result> actual = new TreeMap<>();
-    for (BlockOutcome.Decided decided : outcome.decisions()) {
+    for (DecidedProposal decided : outcome.decisions()) {
       Entry.Decision decision = decided.decision();
-      assertEquals(decision.proposalId(), decided.getProposal().id());
+      assertEquals(decision.proposalId(), decided.proposal().id());
       assertNull(
           actual.put(
               decision.count().orElseThrow().proposalNumber(),
@@ -244,7 +248,7 @@ class RandomChainTest {
       if (number % 16 == 0) {
         assertEquals(
             item.isDecided ? OptionalLong.empty() : OptionalLong.of(number),
-            chain.engine().findOpenNumber(state, item.signed.id()));
+            state.findOpenNumber(item.signed.id()));
       }
       for (int nodeIndex : chain.listNodeIndexes()) {
         assertEquals(
@@ -255,5 +259,19 @@ class RandomChainTest {
       }
     }
     assertEquals(openCount, state.getOpenProposalCount());
+
+    NavigableSet<Long> openHeights = new TreeSet<>();
+    reference.items.stream()
+        .filter(item -> !item.isDecided)
+        .forEach(item -> openHeights.add(item.opening.height()));
+    for (boolean isBackward : new boolean[] {false, true}) {
+      long height = state.height() + 2 - random.nextInt(100);
+      assertEquals(
+          (isBackward ? openHeights.descendingSet() : openHeights)
+              .tailSet(height).stream().limit(5).toList(),
+          Lists.transform(
+              state.listOpenBatches(height, isBackward, 5),
+              batch -> batch.openingHeader().height()));
+    }
   }
 }

@@ -102,7 +102,7 @@ class UpgradeToVersion4Test {
     HeaderExtension first = chain.commitEmptyBlock().block().header().extension().orElseThrow();
     assertEquals(List.of(2L, 1L), List.of(first.firstProposalNumber(), first.headerCount()));
     assertEquals(new HeaderLogLeaf(0, openingHash).computeHash(), first.headerRoot());
-    assertEquals(OptionalLong.of(1), chain.engine().findOpenNumber(chain.getState(), open.id()));
+    assertEquals(OptionalLong.of(1), chain.getState().findOpenNumber(open.id()));
     assertEquals(
         Optional.of(Rejection.Code.DUPLICATE),
         chain.startBlock().addProposal(open).map(Rejection::code));
@@ -229,8 +229,7 @@ class UpgradeToVersion4Test {
     int expiredCount = 0;
     long timeMs = before.timestampMs();
     for (int count = 0; count < 4; count++) {
-      LedgerEngine engine =
-          new LedgerEngine(genesis, ModelledSignatureScheme.INSTANCE, store, store::appendOutcome);
+      LedgerEngine engine = new LedgerEngine(genesis, ModelledSignatureScheme.INSTANCE, store);
       EngineState state = engine.getFinalizedState();
       if (count == 1) {
         assertEquals(before.getOpenProposalCount(), state.getOpenProposalCount());
