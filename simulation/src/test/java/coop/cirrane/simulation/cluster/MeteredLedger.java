@@ -5,8 +5,10 @@ import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.block.UpgradeConsent;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.evidence.Evidence;
@@ -20,6 +22,7 @@ import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.ledger.SignerBallots;
 import coop.cirrane.ledger.UnrecordedChoices;
 import coop.cirrane.ledger.archive.DamagedBlockException;
+import coop.cirrane.ledger.engine.BlockOutcome;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -75,6 +78,12 @@ record MeteredLedger(
 
   private ExecutedBlock chargeExecution(ExecutedBlock executed) {
     Block block = executed.block();
+    if (executed instanceof BlockOutcome outcome) {
+      processor.charge(costs.ballotRecordNs() * outcome.ballotCount());
+    }
+    if (block.hasParts()) {
+      return executed;
+    }
     for (BatchBallots ballots : block.getBody().ballots()) {
       processor.charge(
           costs.ballotRecordNs()
@@ -92,7 +101,7 @@ record MeteredLedger(
   @Override
   public boolean verifySignatures(Epoch epoch, Block block) {
     boolean isValid = ledger.verifySignatures(epoch, block);
-    if (isValid) {
+    if (isValid && !block.hasParts()) {
       block
           .getBody()
           .ballotSets()
@@ -109,6 +118,17 @@ record MeteredLedger(
   @Override
   public boolean verifyInputs(Epoch epoch, BlockBody body) {
     return ledger.verifyInputs(epoch, body);
+  }
+
+  @Override
+  public boolean verifyParts(Epoch epoch, List<BodyPart> parts) {
+    return ledger.verifyParts(epoch, parts);
+  }
+
+  @Override
+  public ExecutedBlock buildUpgrade(
+      LedgerState parent, long view, int leaderIndex, long timestampMs, UpgradeConsent consent) {
+    return ledger.buildUpgrade(parent, view, leaderIndex, timestampMs, consent);
   }
 
   @Override
