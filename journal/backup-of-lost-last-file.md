@@ -12,5 +12,7 @@
 
 **Cost.** One small read.
 
-**Still open.** An independent model-run test of the fix showed that it covers only running and killed nodes. A clean stop deletes the copy, so the first case still fails
-(`knownIssueABackupAfterACleanStopOmitsALostNewestFile`). The fix's test had written the copy by hand. Keeping the copy would change the recovery at a start, and was not tried.
+**After a clean stop.** An independent model-run test showed that this covered only running and killed nodes, since a clean stop deletes the copy. The fix's test had written the copy by hand.
+A clean stop now writes `segments/synced-height`, which `backup` checks too. It holds a height and not a length, because a repair or a compaction changes lengths. So no start
+needs to delete it, and it stays while a node still lacks the lost blocks. `LedgerRecoveryTest.aLostNewestFileIsReportedUntilTheNodeHasItsBlocksAgain` was seen failing without it.
+A directory that 0.3.0 stopped cleanly has no marker until its next stop.

@@ -32,3 +32,5 @@ A permanent bad sector in these files stops every start until the operator [move
 **Limit.** With an unreadable copy, a journal whose zeroed page starts exactly at a line looks intact. That equals a rollback of the disk, which the restart rules cover.
 
 **Tests.** `TransientReadErrorTest`, with a fault-free control; 14 of its 24 cases were seen failing without the fix. Both cases of the first table failed on real nodes before the fix, and passed with it and without the error, in one run each.
+
+**Since replaced.** The [padded log](append-log.md) removes this cause from the journal, the block log and the claims. `DurableLogTest` and `LegacyLogTest` replace the tests of those logs.

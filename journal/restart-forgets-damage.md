@@ -7,6 +7,9 @@ The repair waits for the next read or scrub of that block. A pruning peer is not
 
 **Cause.** `BlockCache` holds the damaged heights in memory. A start checks only the newest file, and the names and footers of the others.
 
-**Still open.** No fix has been tried. Storing the heights changes the data directory's format, and reading all segments at each start takes hours on a large ledger.
+**Fix.** The flush thread and a stop write the heights to `segments/damaged-heights` when they have changed. A start reads those blocks again, so a stale file does no harm.
+Writing at the failed read was rejected, because the replica thread can be the reader. Reading all segments at each start would take hours on a large ledger.
 
-**Test.** `DamageDetectionTest.knownIssueARestartForgetsADamagedBlock`.
+**Limit.** A kill forgets damage that was found in its last half second, which is then like damage that no read has reached.
+
+**Test.** `DamageDetectionTest.aRestartRemembersADamagedBlockUntilItsRepair`, seen failing without the fix.

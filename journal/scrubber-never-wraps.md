@@ -13,3 +13,5 @@ Found by an independent model-run test of storage.
 **Rerun.** The original script counts the files of `segments/`, so its set-up fails on the [page copies](torn-block-page.md). A copy that counts only `*.seg` passes.
 
 **Cost.** A new request for a confirmation, which [earlier releases do not answer](mixed-release-repair.md). Nodes without retention read what peers prune.
+
+With the end of a pass reverted, `scrubReturnsToTheFirstSegmentWhileTheLedgerGrows` still fails, so it covers that script's case.

@@ -1,5 +1,7 @@
 # Signing journal and block log formats
 
+These are the formats up to 0.3.0, which a start still converts. The [padded log](append-log.md) has replaced them.
+
 ## Problem
 
 Every vote waits for a journal sync. After a restart the node must tell two kinds of damage apart:

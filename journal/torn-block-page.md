@@ -22,3 +22,5 @@ One more sync per sync of the ledger, in the background.
 **Elsewhere.** The [claim files](torn-claim-page.md), [RocksDB](torn-manifest-page.md) and [other segment writes](torn-segment-page.md) had the same fault.
 
 **Tests.** `aTornAppendLosesNoSyncedBlock` in `BlockLogTest` and `LedgerRecoveryTest`, both seen failing without the fix. With it, each four-node case served all entries in two of two runs.
+
+**Since replaced.** The [padded log](append-log.md) removes this cause from the journal, the block log and the claims. `DurableLogTest` and `LegacyLogTest` replace the tests of those logs.

@@ -13,3 +13,5 @@ A clean stop syncs the files and deletes the copies. The restoration no longer h
 **Cost.** One more sync per sync of a claim file. No vote waits for it. Not measured.
 
 **Tests.** The two `aTornAppend` tests of `ClaimFilesTest`; all five cases were seen failing without the fix.
+
+**Since replaced.** The [padded log](append-log.md) removes this cause from the journal, the block log and the claims. `DurableLogTest` and `LegacyLogTest` replace the tests of those logs.

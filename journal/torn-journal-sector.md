@@ -36,3 +36,5 @@ so this is a rollback of the disk, which the [restart rules](../docs/internals/c
 That class also has each row of the first table. In the four-node case, all nodes repaired their journals and became ready in six of six restarts:
 with zeros and random bytes in 512 B, and with random bytes in 4 KiB.
 `RemoteSignerTest.refusesASignerThatReturnsWithAnOlderJournal` now restores both files, because its journal alone got the lost vote back.
+
+**Since replaced.** The [padded log](append-log.md) removes this cause from the journal, the block log and the claims. `DurableLogTest` and `LegacyLogTest` replace the tests of those logs.

@@ -12,10 +12,15 @@ A crash takes the same path for the blocks that the index lacks. The upgrade fro
 A running node does so when a peer has no next block for it: `ChainSync` verifies and commits them like a peer's segment.
 Before that, four real nodes with different damage stayed halted until a second restart.
 
-**Open.** A node supplies a block only with the intact blocks up to the next head. If every node has damage between the same two heads, none can pass it.
-Heads are up to 64 blocks apart in a compacted file. A fix needs a request for single blocks above the finalized height, which the protocol lacks.
+**Damage between two heads.** A node supplied a block only with the intact blocks up to the next head, and heads are up to 64 blocks apart in a compacted file.
+If every node had damage between the same two heads, none could pass it. Now a node whose tip has not moved for 10 s finds the next head in its orphans, and asks peers for each
+missing block below it, from their ledgers or their orphans. The child's parent hash authenticates the answer, and `ChainSync` verifies the whole chain as before.
+The fetched blocks stay in memory, at most 64 MB. Writing them as an orphan was rejected: the scrubber trusts an orphan's entries, which nothing authenticates here.
 
 **Test.** `ScatteredDamageTest.aStartExecutesTheBlocksAfterAFilledHole`, `aSecondHoleInAFileDestroysNoIntactBlock` and `DamagedDiskTest.runningNodesExecuteTheirOrphanedBlocks` failed without the fix.
-`knownIssueNoNodeSuppliesABlockThatDamageSeparatesFromItsHead` shows the open part.
+So did `fetchesABlockThatDamageSeparatesFromItsHead` and, on four real nodes, `nodesExchangeBlocksThatDamageSeparatesFromTheirHead`.
+
+`runningNodesExecuteTheirOrphanedBlocks` halted in one run. By its log, a sixth block was notarized while the nodes stopped, and no ledger held it. The test then deleted every block log,
+and so every copy of that block. It now drops only the blocks that every ledger holds, which include the damaged ones.
 
 **Cost.** That start takes as long as a rebuild of those blocks, and stores them a second time until the orphans are deleted.

@@ -7,6 +7,7 @@ The node loses the synced blocks of that page, even if the error was transient. 
 
 **Cause.** `LastPage.readCopy` takes an unreadable copy for a torn one. `SegmentLog.recover` truncates the segment, and its sync overwrites the copy.
 
-**Still open.** No fix has been tried. If such a start stopped, a power loss that tears the copy itself would prevent every start.
+**Fix.** A start stops on a copy that it cannot read. That alone would let a power loss that tears the copy prevent every start, so the copy is a
+[padded log](append-log.md), in which one bad page is no read error. Keeping the copy and the segment for later starts, as the block log did, was rejected: it needs a second repair for orphans.
 
-**Test.** `SegmentRewriteTest.knownIssueAStartOverwritesAnUnreadablePageCopy`, with a control.
+**Test.** `SegmentRewriteTest.aStartKeepsAnUnreadablePageCopy`, which asserted the loss before the fix, and `DurableLogTest`.

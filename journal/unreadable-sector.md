@@ -11,3 +11,5 @@ Found by an independent model-run test of storage.
 **Test.** `UnreadablePageTest`. It needs a constructor of the fix, and was not run without it.
 
 **Cost.** None measured.
+
+`DurableLogTest` has since replaced `UnreadablePageTest`; see [the padded log](append-log.md).

@@ -19,3 +19,5 @@ A journal that the copy cannot repair stays unchanged, and the node stops with i
 
 **Tests.** `ErrorReporterTest`, and `UnreadableTornPageTest`, which injects EIO into a second JVM. All were seen failing without the fix, except the case in which a journal must stay unchanged.
 With the fix, each four-node case served the decision and passed another. The errors came from a preloaded library, not from a device.
+
+**Since replaced.** The [padded log](append-log.md) removes this cause from the journal, the block log and the claims. `DurableLogTest` and `LegacyLogTest` replace the tests of those logs.

@@ -6,10 +6,6 @@ Model-run tests and reviews of the fixes for 0.3.0 named these. A row that names
 | --- | --- |
 | Manual votes | A request on 1,000 large proposals took 5.5 s in one run, so one that is sent 5 s before their deadline can miss it. |
 | Limits | The reserve of file descriptors omits retired keys, guest keys, and nodes that are added after the start. |
-| Storage | A repair that fails after it has split a transiently unreadable file leaves overlapping segments, which `audit` and `backup` refuse. |
-| Storage | A read error only during the search for the last head shortens a backup or an audit, with exit code 0. |
-| Storage | A crash while `claims/pending` is replaced, and a read error on the last page of `current` at the next start, drop synced claims. |
-| Storage | With an unreadable doublewrite file, a journal page that is zeroed from a line boundary [looks intact](read-error-drops-records.md). |
 | Claims | A backfilling node drops a held ballot set of a closed exchange if it lacks the opening block. |
 | Clients | A concurrent commit makes `history` of a ban or membership key show its last row as `replaced`. |
 | Clients | An old ban shows as `in_force` again after its readmitted node is removed. One run showed it, and it has no test. |

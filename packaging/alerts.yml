@@ -99,6 +99,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The node stops when its data directory is full.
+      - alert: CirranePrunedHistoryUnconfirmed
+        expr: cirrane_storage_unconfirmed_pruned_blocks > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: Too few nodes hold the blocks that this node has pruned. Keep the disks of removed nodes, and start nodes without retention.
       - alert: CirraneClockWrong
         expr: abs(cirrane_clock_offset_seconds) > 1
         for: 1m

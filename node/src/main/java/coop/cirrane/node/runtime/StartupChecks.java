@@ -15,10 +15,14 @@ import java.util.List;
 /** The checks of a data directory before a node opens it. */
 public final class StartupChecks {
   /**
-   * Follows the ledger ID in its file. The release of rules version 1 wrote the ID alone, and
-   * refuses a file with more, so it never opens what a later release has written.
+   * Follows the ledger ID in its file. Each release refuses a line that it does not know, so it
+   * never opens what a later release has written. The release of rules version 1 wrote the ID
+   * alone.
    */
-  private static final String FORMAT_LINE = "data format 2, which needs rules version 2 or later";
+  private static final String FORMAT_LINE = "data format 3, which needs release 0.4.0 or later";
+
+  private static final String PREVIOUS_FORMAT_LINE =
+      "data format 2, which needs rules version 2 or later";
 
   private StartupChecks() {}
 
@@ -52,7 +56,7 @@ public final class StartupChecks {
           storedId,
           ledgerId);
       checkArgument(
-          lines.size() == 1,
+          lines.size() == 1 || lines.equals(List.of(ledgerId, PREVIOUS_FORMAT_LINE)),
           "%s names \"%s\", which this release cannot open; install the release that wrote it, unless that file is corrupt",
           file,
           lines.getLast());

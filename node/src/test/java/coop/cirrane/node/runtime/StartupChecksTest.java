@@ -39,4 +39,21 @@ class StartupChecksTest {
           Files.readAllLines(directory.getLedgerIdFile()).getFirst());
     }
   }
+
+  /** 0.3.0 would take the converted journal for a corrupt one, and would not see the other logs. */
+  @Test
+  void aStartReplacesTheDataFormatThatEarlierReleasesAccept(@TempDir Path root) throws IOException {
+    SampleLedger sample = SampleLedger.createModelled();
+    try (DataDirectory directory = DataDirectory.lock(root)) {
+      Path file = directory.getLedgerIdFile();
+      Files.write(
+          file,
+          List.of(
+              sample.genesis().ledgerId().toHex(),
+              "data format 2, which needs rules version 2 or later"));
+      StartupChecks.checkGenesis(directory, sample.genesis(), sample.scheme());
+      assertEquals(
+          "data format 3, which needs release 0.4.0 or later", Files.readAllLines(file).getLast());
+    }
+  }
 }
