@@ -23,8 +23,8 @@ public interface ChoiceStore {
   Optional<ChoiceVector> findCarriedChoices(Digest openingHash);
 
   /**
-   * Removes the chunks of lower voter numbers and those below {@code firstChunkIndex}. If that is
-   * positive, it also removes the carried choices, whose numbers are the oldest.
+   * Removes the carried choices, the chunks of lower voter numbers, and the chunks below {@code
+   * firstChunkIndex}, which is positive.
    */
   void prune(int voterNumber, long firstChunkIndex);
 }

@@ -55,28 +55,27 @@ final class DoublewriteRecord {
 
   /**
    * Returns {@code journal} with the append completed, or nothing if an interruption of this append
-   * cannot have left {@code journal}.
+   * cannot have left {@code journal}. Only the part from the append's first page on is in memory.
    */
-  Optional<byte[]> redoAppend(byte[] journal) {
-    int writeEndOffset = pageOffset + pages.length;
-    int newFileSize = Math.max(oldFileSize, writeEndOffset);
-    if (journal.length < oldFileSize
-        || journal.length > newFileSize
-        || Checksums.computeCrc32c(ByteBuffer.wrap(journal, 0, pageOffset)) != prefixChecksum) {
+  Optional<JournalContent> redoAppend(JournalContent journal) {
+    int newFileSize = Math.max(oldFileSize, pageOffset + pages.length);
+    if (journal.length() < oldFileSize
+        || journal.length() > newFileSize
+        || journal.computeChecksum(pageOffset) != prefixChecksum) {
       return Optional.empty();
     }
-    byte[] repaired =
-        ByteBuffer.allocate(newFileSize).put(journal, 0, pageOffset).put(pages).array();
-    int pagesEndOffset = Math.ceilDiv(writeEndOffset, PAGE_BYTES) * PAGE_BYTES;
-    for (int start = pageOffset; start < journal.length; start += SECTOR_BYTES) {
-      int end = Math.min(start + SECTOR_BYTES, journal.length);
+    byte[] tail = journal.readRange(pageOffset, (int) journal.length() - pageOffset);
+    byte[] repaired = Arrays.copyOf(pages, newFileSize - pageOffset);
+    int pagesEndOffset = Math.ceilDiv(pages.length, PAGE_BYTES) * PAGE_BYTES;
+    for (int start = 0; start < tail.length; start += SECTOR_BYTES) {
+      int end = Math.min(start + SECTOR_BYTES, tail.length);
       if (start < pagesEndOffset
-          ? containsOtherLines(journal, repaired, start, end)
-          : !Arrays.equals(journal, start, end, repaired, start, end)) {
+          ? containsOtherLines(tail, repaired, start, end)
+          : !Arrays.equals(tail, start, end, repaired, start, end)) {
         return Optional.empty();
       }
     }
-    return Optional.of(repaired);
+    return Optional.of(journal.replaceTail(pageOffset, repaired));
   }
 
   /**

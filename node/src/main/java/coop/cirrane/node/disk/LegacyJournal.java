@@ -1,10 +1,12 @@
 package coop.cirrane.node.disk;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.primitives.Bytes;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.DecodingException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +14,8 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Pattern;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 
 /**
  * Reads the signing journal of the releases up to 0.3.0: a version line, one line per sync, then
@@ -28,7 +31,8 @@ final class LegacyJournal {
   /** Version 1 has no records for closed batches, and is otherwise equal. */
   private static final String FIRST_VERSION_LINE = "cirrane-journal-1\n";
 
-  private static final Pattern LOWERCASE_HEX = Pattern.compile("[0-9a-f]*");
+  /** Exceeds the largest record, which is a sheet of 1,024 bytes with its hash and view. */
+  private static final int MAX_RECORD_BYTES = 4 << 10;
 
   private LegacyJournal() {}
 
@@ -36,11 +40,20 @@ final class LegacyJournal {
     return file.resolveSibling(file.getFileName() + ".doublewrite");
   }
 
-  /**
-   * Completes a torn append from the {@link DoublewriteRecord}. Throws if that is unreadable, since
-   * a journal whose last page is zeroed can look intact.
-   */
   static List<JournalRecord> readFile(Path file) throws IOException {
+    List<JournalRecord> records = new ArrayList<>();
+    streamFile(file, reader -> records.add(JournalRecord.read(reader)));
+    return records;
+  }
+
+  /**
+   * Calls {@code readRecord} once per record before any torn tail, and holds no whole line in
+   * memory. It completes a torn append from the {@link DoublewriteRecord}, and throws if that is
+   * unreadable, since a journal whose last page is zeroed can look intact.
+   *
+   * @throws DecodingException if the journal is corrupt; all checksums precede the first call
+   */
+  static void streamFile(Path file, Consumer<ByteReader> readRecord) throws IOException {
     Path doublewriteFile = getDoublewritePath(file);
     Optional<DoublewriteRecord> lastAppend =
         Files.notExists(doublewriteFile)
@@ -48,9 +61,12 @@ final class LegacyJournal {
             : DoublewriteRecord.decodeRecord(PageReader.readAllBytes(doublewriteFile));
     List<Long> unreadableOffsets = new ArrayList<>();
     try (PageReader reader = new PageReader(file)) {
-      byte[] content =
-          reader.readRange(0, Math.toIntExact(reader.getLength()), unreadableOffsets::add);
-      return decodeFile(lastAppend.flatMap(record -> record.redoAppend(content)).orElse(content));
+      JournalContent content =
+          new JournalContent(
+              reader.getLength(),
+              (offset, byteCount) -> reader.readRange(offset, byteCount, unreadableOffsets::add));
+      decodeContent(
+          lastAppend.flatMap(record -> record.redoAppend(content)).orElse(content), readRecord);
     } catch (DecodingException e) {
       if (unreadableOffsets.isEmpty()) {
         throw e;
@@ -59,48 +75,100 @@ final class LegacyJournal {
     }
   }
 
-  static boolean isLineByte(byte value) {
+  static boolean isLineByte(int value) {
     return value == '\n' || (value >= '0' && value <= '9') || (value >= 'a' && value <= 'f');
   }
 
   /** Returns the records before any torn tail, or throws {@link DecodingException} if corrupt. */
   static List<JournalRecord> decodeFile(byte[] content) {
-    String text = new String(content, StandardCharsets.ISO_8859_1);
-    if (!text.startsWith(VERSION_LINE) && !text.startsWith(FIRST_VERSION_LINE)) {
-      throw new DecodingException("the first line must be " + VERSION_LINE.strip());
-    }
-    int zeroOffset = text.indexOf(0);
-    int writtenLength = zeroOffset < 0 ? text.length() : zeroOffset;
-    String[] lines = text.substring(VERSION_LINE.length(), writtenLength).split("\n", -1);
     List<JournalRecord> records = new ArrayList<>();
-    for (int index = 0; index < lines.length; index++) {
-      if (!LOWERCASE_HEX.matcher(lines[index]).matches()) {
-        throw new DecodingException("line " + (index + 2) + " is not lowercase hex");
-      }
-      if (index < lines.length - 1) {
-        records.addAll(decodeLine(lines[index], index + 2));
-      }
-    }
-    // The sectors of the torn line can persist in any order, but no write follows that line.
-    int lineEnd = text.indexOf('\n', writtenLength);
-    if (lineEnd >= 0 && text.substring(lineEnd + 1).chars().anyMatch(value -> value != 0)) {
-      throw new DecodingException("synced lines follow the zero byte at offset " + zeroOffset);
-    }
+    decodeContent(JournalContent.wrap(content), reader -> records.add(JournalRecord.read(reader)));
     return records;
   }
 
-  private static List<JournalRecord> decodeLine(String line, int lineNumber) {
-    if (line.length() % 2 != 0) {
-      throw new DecodingException("line " + lineNumber + " has an odd length");
+  private static void decodeContent(JournalContent content, Consumer<ByteReader> readRecord) {
+    int versionLength = (int) Math.min(VERSION_LINE.length(), content.length());
+    String version = new String(content.readRange(0, versionLength), StandardCharsets.ISO_8859_1);
+    if (!version.equals(VERSION_LINE) && !version.equals(FIRST_VERSION_LINE)) {
+      throw new DecodingException("the first line must be " + VERSION_LINE.strip());
     }
-    byte[] checked = HexFormat.of().parseHex(line);
-    ByteReader reader = new ByteReader(checked);
-    int checksum = reader.readInt();
-    byte[] payload = reader.readFixed(checked.length - Integer.BYTES);
-    if (checksum != Checksums.computeCrc32c(ByteBuffer.wrap(payload))) {
-      throw new DecodingException("line " + lineNumber + " does not match its checksum");
+    List<Long> lineByteCounts = verifyLines(content.openCursor(versionLength));
+    JournalContent.Cursor cursor = content.openCursor(versionLength);
+    try {
+      for (long byteCount : lineByteCounts) {
+        decodeLine(cursor, byteCount, readRecord);
+      }
+    } catch (IllegalArgumentException e) {
+      throw new DecodingException(String.valueOf(e.getMessage()), e);
     }
-    return ByteReader.decode(
-        payload, input -> input.readList(Integer.MAX_VALUE, JournalRecord::read));
+  }
+
+  /** Returns the decoded length of each whole line. */
+  private static List<Long> verifyLines(JournalContent.Cursor cursor) {
+    List<Long> lineByteCounts = new ArrayList<>();
+    CRC32C checksum = new CRC32C();
+    int expectedChecksum = 0;
+    int digits = 0;
+    long digitCount = 0;
+    int value = cursor.readByte();
+    for (; value > 0; value = cursor.readByte()) {
+      int lineNumber = lineByteCounts.size() + 2;
+      if (!isLineByte(value)) {
+        throw new DecodingException("line " + lineNumber + " is not lowercase hex");
+      }
+      if (value != '\n') {
+        digits = digits << 4 | HexFormat.fromHexDigit(value);
+        if (++digitCount <= 2 * Integer.BYTES) {
+          expectedChecksum = digits;
+        } else if (digitCount % 2 == 0) {
+          checksum.update(digits);
+        }
+      } else if (digitCount % 2 != 0) {
+        throw new DecodingException("line " + lineNumber + " has an odd length");
+      } else if (digitCount <= 2 * Integer.BYTES || expectedChecksum != (int) checksum.getValue()) {
+        throw new DecodingException("line " + lineNumber + " does not match its checksum");
+      } else {
+        lineByteCounts.add(digitCount / 2);
+        checksum.reset();
+        digitCount = 0;
+      }
+    }
+    // The sectors of the torn line can persist in any order, but no write follows that line.
+    for (boolean hasLineEnded = false; value >= 0; value = cursor.readByte()) {
+      if (hasLineEnded && value != 0) {
+        throw new DecodingException(
+            "synced lines follow the zero byte in line " + (lineByteCounts.size() + 2));
+      }
+      hasLineEnded |= value == '\n';
+    }
+    return lineByteCounts;
+  }
+
+  private static void decodeLine(
+      JournalContent.Cursor cursor, long byteCount, Consumer<ByteReader> readRecord) {
+    int firstByteCount = (int) Math.min(byteCount, MAX_RECORD_BYTES);
+    long unreadByteCount = byteCount - firstByteCount;
+    ByteReader reader = new ByteReader(readHex(cursor, firstByteCount));
+    reader.skipFixed(Integer.BYTES);
+    for (int count = reader.readCount(Integer.MAX_VALUE); count > 0; count--) {
+      if (unreadByteCount > 0 && reader.getRemainingCount() < MAX_RECORD_BYTES) {
+        byte[] next = readHex(cursor, (int) Math.min(unreadByteCount, 16 * MAX_RECORD_BYTES));
+        unreadByteCount -= next.length;
+        reader = new ByteReader(Bytes.concat(reader.readFixed(reader.getRemainingCount()), next));
+      }
+      readRecord.accept(reader);
+    }
+    checkArgument(
+        !reader.hasRemaining() && unreadByteCount == 0 && cursor.readByte() == '\n',
+        "bytes follow the last record of a line");
+  }
+
+  private static byte[] readHex(JournalContent.Cursor cursor, int byteCount) {
+    byte[] bytes = new byte[byteCount];
+    for (int index = 0; index < byteCount; index++) {
+      int highDigit = HexFormat.fromHexDigit(cursor.readByte());
+      bytes[index] = (byte) (highDigit << 4 | HexFormat.fromHexDigit(cursor.readByte()));
+    }
+    return bytes;
   }
 }

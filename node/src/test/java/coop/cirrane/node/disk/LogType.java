@@ -2,8 +2,10 @@ package coop.cirrane.node.disk;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import com.google.common.collect.Lists;
+import coop.cirrane.consensus.ballotsigning.BallotJournalRecord;
 import coop.cirrane.consensus.host.ClaimChunk;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.core.block.SignedBlock;
@@ -64,6 +66,32 @@ enum LogType {
               JournalRecord.NEW_JOURNAL, createVotes(listNumbers(0, count))),
           records);
       return new OpenLog(count, numbers -> journal.append(createVotes(numbers)), journal);
+    }
+  },
+  SHARED_JOURNAL {
+    @Override
+    OpenLog openLog(Path directory) throws IOException {
+      Path file = directory.resolve("signing.journal");
+      if (!Files.exists(file)) {
+        FileSigningJournal.create(file);
+      }
+      SharedSigningJournal journal = new SharedSigningJournal(file, _ -> fail("no choices"));
+      journal.replay(_ -> {});
+      List<JournalRecord> records = journal.getVoteJournal().load();
+      int count = records.size() - JournalRecord.NEW_JOURNAL.size();
+      assertEquals(
+          FileSigningJournalTest.concat(
+              JournalRecord.NEW_JOURNAL, createVotes(listNumbers(0, count))),
+          records);
+      journal.replace(List.of());
+      return new OpenLog(
+          count,
+          numbers -> {
+            journal.getVoteJournal().append(createVotes(numbers));
+            journal.append(List.of(new BallotJournalRecord.Voter(numbers.size())));
+            journal.sync();
+          },
+          journal);
     }
   },
   SEGMENTS {
