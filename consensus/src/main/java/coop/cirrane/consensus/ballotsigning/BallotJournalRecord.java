@@ -38,7 +38,7 @@ public sealed interface BallotJournalRecord extends Encodable {
    * The newest epoch that the signer has reached from the genesis.
    *
    * @param upgradeVoterCount the voters below this number were nodes at the upgrade to rules
-   *     version 4; 0 without an upgrade
+   *     version 4; 0 if the genesis has that version
    */
   record VerifiedEpoch(Digest ledgerId, Snapshot snapshot, int upgradeVoterCount)
       implements BallotJournalRecord {

@@ -9,7 +9,6 @@ import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
-import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.HeaderLogLeaf;
@@ -183,13 +182,14 @@ public final class BallotSigner {
     } catch (IllegalArgumentException e) {
       throw new RefusalException(Reason.INVALID, "%s", String.valueOf(e.getMessage()));
     }
-    boolean isUpgrade =
-        epoch.rulesVersion() < RulesVersion.FOURTH && next.rulesVersion() >= RulesVersion.FOURTH;
+
     verifiedEpoch =
         new VerifiedEpoch(
             genesis.ledgerId(),
             next,
-            isUpgrade ? next.nextVoterNumber() : verifiedEpoch.upgradeVoterCount());
+            epoch.rulesVersion() < RulesVersion.FOURTH
+                ? next.nextVoterNumber()
+                : verifiedEpoch.upgradeVoterCount());
     unwrittenRecords.removeIf(VerifiedEpoch.class::isInstance);
     addRecord(verifiedEpoch);
     // Keys that this epoch retires may leak, so a restart must not return to an earlier one.
@@ -281,8 +281,7 @@ public final class BallotSigner {
       throw new RefusalException(Reason.UNKNOWN_BLOCK, "%s is not known to be final", block);
     }
     if (fence == null
-        || block.getParts().stream()
-            .noneMatch(part -> part instanceof BodyPart.Fences && part.inputs().contains(fence))) {
+        || block.getParts().stream().noneMatch(part -> part.inputs().contains(fence))) {
       throw new RefusalException(Reason.NO_FENCE, "%s lacks the signer's latest fence", block);
     }
     fenceBlock = finalBlock;
@@ -400,9 +399,8 @@ public final class BallotSigner {
         new HeaderLogLeaf(request.firstNumber(), openingHash), request.leafIndex(), request.path());
     Optional<ChoiceVector> carried = store.findCarriedChoices(openingHash);
     // A voter that was admitted after the upgrade inherits nothing with a predecessor's disk.
-    if (carried.isPresent()
-        && request.opening().extension().isEmpty()
-        && history.getVoterNumber() < verifiedEpoch.upgradeVoterCount()) {
+    if (carried.isPresent() && history.getVoterNumber() < verifiedEpoch.upgradeVoterCount()) {
+
       ChoiceVector vector = carried.get().resize(request.opening().batchSize());
       Map<Long, Choice> choices = new HashMap<>();
       for (int position = vector.findNextBallot(0);

@@ -105,8 +105,8 @@ final class ChoiceHistory {
       case BallotJournalRecord.Choices(List<ChainBlock> openings, RangeChoices choices) ->
           addChoices(openings, choices);
       case Resolution(Digest openingHash, boolean isFinal) -> {
-        OpeningChoices choices = choicesByOpening.remove(openingHash);
-        if (choices != null && isFinal) {
+        OpeningChoices choices = requireNonNull(choicesByOpening.remove(openingHash));
+        if (isFinal) {
           choices.copyTo(getFinalChoices());
         }
       }

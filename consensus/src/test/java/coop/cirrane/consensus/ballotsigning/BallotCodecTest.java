@@ -2,6 +2,7 @@ package coop.cirrane.consensus.ballotsigning;
 
 import static coop.cirrane.consensus.ballotsigning.BallotSignerFixture.parseChoices;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.google.common.collect.Lists;
 import coop.cirrane.consensus.ballotsigning.BallotJournalRecord.FinalTime;
@@ -12,6 +13,7 @@ import coop.cirrane.core.codec.CodecAssertions;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.codec.Fuzzer;
+import coop.cirrane.core.range.Anchor;
 import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.ledger.TestBlock;
 import java.util.List;
@@ -101,5 +103,16 @@ class BallotCodecTest {
             new Resolution(opening.block().hash(), true),
             new FinalTime(1, 2)),
         BallotJournalRecord::read);
+  }
+
+  @Test
+  void refusesNumbersAndCountsOutOfRange() {
+    Anchor anchor = opening.anchor();
+    for (int count : new int[] {0, BallotRequest.ReadChoices.MAX_COUNT + 1}) {
+      assertThrows(
+          IllegalArgumentException.class, () -> new BallotRequest.ReadChoices(anchor, 0, count));
+    }
+    assertThrows(IllegalArgumentException.class, () -> new ChainBlock(anchor, -1, 0));
+    assertThrows(IllegalArgumentException.class, () -> new FinalTime(0, -1));
   }
 }

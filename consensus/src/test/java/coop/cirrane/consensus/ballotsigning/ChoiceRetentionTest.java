@@ -64,6 +64,10 @@ class ChoiceRetentionTest {
     }
     // The reads have evicted the two chunks that only the journal held.
     assertEquals(2, fixture.disk.storeWriteCount);
+    for (long number = 0; number < fixture.head.endNumber(); number += NUMBERS_PER_CHUNK) {
+      assertEquals("y", fixture.readChoices(fixture.head, number, 1));
+    }
+    assertEquals(2, fixture.disk.storeWriteCount);
   }
 
   @Test
@@ -121,10 +125,36 @@ class ChoiceRetentionTest {
     fixture.head = opening.openBatch(0, 0);
     for (int hour = 0; hour < 100 * 24; hour++) {
       fixture.advanceTime(3_600_000);
+      if (hour <= 30 * 24) {
+        assertEquals(List.of(opening.height()), fixture.getStatus().unresolvedHeights());
+      }
     }
     assertEquals(List.of(), fixture.getStatus().unresolvedHeights());
     fixture.compactJournal();
     // The epoch, the voter, and four times a day from the last expired one on.
     assertEquals(2 + 30 * 4 + 2, fixture.disk.records.size());
+  }
+
+  @Test
+  void pruningKeepsTheChunksAboveTheFloor() {
+    fillChunks(2);
+    fixture.advanceTime(ChoiceHistory.FINAL_TIME_INTERVAL_MS);
+    fillChunks(FinalChoices.MAX_CACHED_CHUNK_COUNT - 1);
+    fixture.advanceTime(Limits.MAX_DEADLINE_INTERVAL_MS + 1);
+    fixture.compactJournal();
+    assertFalse(fixture.disk.chunks.containsKey(Map.entry(4, 1L)));
+    assertTrue(fixture.disk.chunks.containsKey(Map.entry(4, 2L)));
+  }
+
+  @Test
+  void writesEachRecordOnce() {
+    TestBlock opening = fixture.addChild(fixture.head, 3, 0);
+    fixture.expectSigned(opening, 0, "y");
+    fixture.finalizeBlock(opening);
+    fixture.compactJournal();
+    int recordCount = fixture.disk.records.size();
+    fixture.expectSigned(opening, 1, "y");
+    fixture.expectSigned(opening, 2, "y");
+    assertEquals(recordCount + 2, fixture.disk.records.size());
   }
 }

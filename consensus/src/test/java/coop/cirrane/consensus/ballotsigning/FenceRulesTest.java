@@ -128,6 +128,8 @@ class FenceRulesTest {
     fixture.expectDone(new BallotRequest.CloseEpoch(first));
 
     fixture.restart();
+    fixture.expectDone(new BallotRequest.Finalize(second.closingHead(), fixture.head.peaks()));
+    fixture.restart();
     assertEquals(1, fixture.getStatus().epoch());
     assertRefused(
         Reason.INVALID,
@@ -237,5 +239,24 @@ class FenceRulesTest {
     BallotSignerFixture other = new BallotSignerFixture(RulesVersion.THIRD);
     other.disk = fixture.disk;
     assertThrows(IllegalArgumentException.class, other::restart);
+  }
+
+  @Test
+  void signsNoFenceWithKeysThatTheEpochLacks() {
+    fixture.disk = new MemoryDisk();
+    fixture.keyId = "other";
+    fixture.restart();
+    assertRefused(Reason.NOT_A_VOTER, fixture.process(new BallotRequest.SignFence(Digest.ZERO)));
+    fixture.compactJournal();
+    assertEquals(1, fixture.disk.records.size());
+  }
+
+  @Test
+  void theVoterAtIndexZeroKeepsItsChoicesAcrossABoundary() {
+    fixture.keyId = TestNetwork.getNodeId(0);
+    fixture.restart();
+    signYesOnNumberZero();
+    fixture.closeEpoch();
+    assertEquals("y", fixture.readChoices(requireNonNull(fixture.head.parent()), 0, 1));
   }
 }

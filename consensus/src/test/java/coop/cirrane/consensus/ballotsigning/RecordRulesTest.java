@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.collect.Lists;
 import coop.cirrane.consensus.ballotsigning.BallotResult.Refusal.Reason;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.block.BlockHeader;
@@ -13,6 +14,7 @@ import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.HeaderExtension;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.NodeSet;
+import coop.cirrane.core.merkle.MerkleTree;
 import coop.cirrane.core.range.Anchor;
 import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.core.range.RangeRecord;
@@ -78,9 +80,10 @@ class RecordRulesTest {
     }
     block = fixture.addChild(block, 1, 0);
     fixture.expectSigned(block, block.firstNumber(), "n");
-    RangeChoices held =
-        ((BallotResult.Contradiction) fixture.sign(block, 0, "y".repeat(40_961))).choices();
-    assertEquals(held.lastNumber() + 1, held.countBallots());
+    // After the first word, the dense words leave space for the last one.
+    String request = "y" + "-".repeat(31) + "y".repeat(40_929);
+    RangeChoices held = ((BallotResult.Contradiction) fixture.sign(block, 0, request)).choices();
+    assertEquals(held.lastNumber() + 1 - 31, held.countBallots());
     assertEquals(
         "n".repeat(BallotRequest.ReadChoices.MAX_COUNT),
         fixture.readChoices(block, 1, BallotRequest.ReadChoices.MAX_COUNT));
@@ -128,6 +131,8 @@ class RecordRulesTest {
     fixture.expectSigned(descendant, 0, "yyy");
     assertRefused(Reason.UNKNOWN_BLOCK, fixture.sign(otherBranch, 0, "y"));
     fixture.expectDone(new BallotRequest.AddHeader(first.header()));
+    fixture.expectDone(new BallotRequest.Finalize(fixture.signHead(first), List.of()));
+    fixture.expectDone(new BallotRequest.AddFinalHeader(first.header(), List.of()));
     fixture.finalizeBlock(base);
     assertEquals(first.height(), fixture.getStatus().headHeight());
   }
@@ -304,5 +309,23 @@ class RecordRulesTest {
     assertRefused(Reason.CAPACITY, fixture.sign(next, 2, "y"));
     fixture.expectDone(fixture.proveFinal(further));
     fixture.expectSigned(next, 2, "y");
+  }
+
+  @Test
+  void provedAncestorsNeverEvictTheHead() {
+    TestBlock block = base.openBatch(1, 0);
+    for (int count = 0; count <= VerifiedChain.MAX_FINAL_BLOCK_COUNT; count++) {
+      block = block.openBatch(0, 0);
+    }
+    fixture.finalizeBlock(block);
+    List<TestBlock> ancestors = requireNonNull(block.parent()).listBranch();
+    MerkleTree log = new MerkleTree(Lists.transform(ancestors, each -> each.header().toLogLeaf()));
+    for (int index = 0; index < ancestors.size(); index++) {
+      fixture.expectDone(
+          new BallotRequest.AddFinalHeader(
+              ancestors.get(index).header(), log.proveInclusion(index)));
+    }
+    fixture.expectSigned(ancestors.reversed().get(VerifiedChain.MAX_FINAL_BLOCK_COUNT - 1), 0, "y");
+    fixture.expectSigned(block, 0, "y");
   }
 }
