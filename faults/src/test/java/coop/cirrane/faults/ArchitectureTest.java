@@ -65,12 +65,14 @@ class ArchitectureTest {
   void theSafetyRulesAndTheSignerUseNoOtherPartOfConsensus() {
     classes()
         .that()
-        .resideInAnyPackage("..consensus.safety", "..consensus.signing")
+        .resideInAnyPackage(
+            "..consensus.safety", "..consensus.signing", "..consensus.ballotsigning")
         .should()
         .onlyDependOnClassesThat()
         .resideInAnyPackage(
             "..consensus.safety",
             "..consensus.signing",
+            "..consensus.ballotsigning",
             "..consensus.protocol",
             "coop.cirrane.ledger..",
             "coop.cirrane.core..",
@@ -81,6 +83,7 @@ class ArchitectureTest {
             "java.util.stream",
             "com.google.common.base",
             "com.google.common.collect",
+            "com.google.errorprone.annotations",
             "org.jspecify..")
         .check(PRODUCTION_CLASSES);
     noClasses()

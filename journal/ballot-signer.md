@@ -1,0 +1,74 @@
+# A ballot signer that does not trust its node
+
+## Problem
+
+The signer of rules versions 1 to 3 takes its node's word for openings, time and releases. Two tests show a node that gets a second choice
+signed (`signer-signs-changed-choice.md`). Version 4 signs choices by proposal number, and a number means different proposals on different
+branches, so the signer must know the chain. It must also return from a day's outage quickly: that is 1.4 million blocks at 60 ms.
+
+## How much of the chain the signer sees
+
+| Option | Cost after a day | Verdict |
+| --- | --- | --- |
+| Every block, executed | The node's own replay | The only option that can verify a blank tally. It makes the signer a second node. |
+| Every header, linked by parent hash | 1.4 million headers of about 400 B | Linear in the outage |
+| Transitions, one head, and header log paths | One pairing check per epoch, one for the head, and a path per open question | Chosen |
+
+The first two were estimated and not built. A test catches up over 3,000 blocks and three epochs with four requests and one write.
+
+The head is not journaled. Each start needs a fresh fence, whose block is above every block that existed before the nonce, so an old head
+cannot help a lying node. Finalizing therefore writes nothing. The epoch is journaled, with its snapshot, because a signer that walked from the
+genesis at each start would trust retired keys again.
+
+## What a compromised node can try
+
+| Attempt | Without the check | Check |
+| --- | --- | --- |
+| A forged child whose header log also holds a sibling | Yes at the sibling and no at the child look like one chain: an offense. The model's review found this. | Recompute the log from the parent's peaks |
+| A child with another first number or height | One number names two proposals on one branch | Recompute both |
+| A low anchor for a number that it had not opened | That record conflicts with one on an abandoned descendant | The anchor must have opened the highest number |
+| An abandoned anchor, after its numbers went to other proposals | Two choices under one anchor hash | Only the head's ancestors and descendants are anchors |
+| A forged tail header that names a real block | A leaf holds the chain hash, so the path verifies with any height and batch size | Hash the header itself |
+| Skip the opening with a later head, then ask by number | The choice is still filed under its opening, and the number looks blank | Unresolved openings block their numbers |
+| Show an old fence | A restored signer would sign without a fence between two choices | The nonce is drawn per request, and never stored |
+| Claim that deadlines have passed | Choices are pruned early | Only final block time, with the longest legal deadline. The store is pruned after the journal holds the floor. |
+
+Headers that are not final need no leader signature or notarization. A consistent forgery is a branch that never becomes final, and its records are void.
+
+`LyingNodeTest` mixes forks, forgeries, withheld blocks, boundaries, crashes inside writes and restored disks: 16 runs of 3,000 steps.
+
+### What remains
+
+A signer that has lost a choice, and whose node is compromised too, can contradict a counted ballot that precedes its fence. Options:
+
+- Refuse all numbers before the fence. Every restart would lose the votes on open proposals.
+- Refuse them only after a loss. A missing journal is visible, but a restored one is not, and a wiped honest node would lose its votes for up to 30 days.
+- Prove the blank cell. The state hash commits to a log of writes, and proves no row.
+
+None was taken, and the manual states the limit.
+
+## Unresolved openings
+
+The model suggested that the head may advance only after every pending opening's height is shown. A node that has installed a checkpoint can lack
+that header for good, and its separate signer would never sign again. So the head advances, and only the opening's numbers wait. A node that lacks
+the header has no page for it either. If the opening was abandoned, any final header that opened one of its numbers drops it too.
+
+Keeping such choices by number instead was rejected: a choice on an abandoned proposal would be read back, and cast on another.
+
+## A contradiction is returned, not substituted
+
+Signing the journaled choice in place of the requested one would save a round trip. The changed words can exceed a record's 8 KiB, and the node would
+get bytes that it did not ask for. The signer returns the differing choices, and the node asks again.
+
+## One nonce per request
+
+The first design drew one nonce per process. A node that restarts beside a running signer then gets a fence that may be final already, and that bounds
+nothing about the new node. Each `SignFence` now draws a nonce. The node resubmits the same signed fence.
+
+## Keys and successors
+
+Key rotation already takes a restart, so the signer has one pair of keys, and any epoch without them ends its fence. Choices belong to a voter number.
+A journal whose voter has left is cleared for the successor. One whose voter is still in the snapshot is refused, so a wrong key file destroys nothing.
+Choices of earlier versions name no voter; only a node of the upgrade's snapshot imports them.
+
+The import is not enforced. Enforcing it needs a proof for every carried batch, which a node may have pruned, and it would prevent no offense.
