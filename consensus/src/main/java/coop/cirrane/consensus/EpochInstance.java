@@ -284,6 +284,7 @@ final class EpochInstance {
                   certificates.getCertificatesFrom(
                       Math.clamp(request.fromView(), Views.BASE_VIEW, Views.MAX_VIEW))));
       case Message.Claims claims -> claimExchange.onClaims(senderIndex, claims);
+      case Message.Records _, Message.InputSubmission _, Message.InputEscalation _ -> {}
       default ->
           throw new IllegalArgumentException(
               "not a consensus message: " + message.getClass().getSimpleName());

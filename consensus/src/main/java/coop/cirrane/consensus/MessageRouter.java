@@ -88,6 +88,9 @@ final class MessageRouter {
           Message.LateVote _,
           Message.Submission _,
           Message.Escalation _,
+          Message.Records _,
+          Message.InputSubmission _,
+          Message.InputEscalation _,
           Message.Claims _ ->
           false;
       case Message.Part _, Message.BlockAnnouncement _ ->

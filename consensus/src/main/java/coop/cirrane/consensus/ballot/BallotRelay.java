@@ -6,6 +6,7 @@ import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.LeaderTargets;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.SharedSet;
+import coop.cirrane.consensus.records.RelayGroups;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -44,7 +44,7 @@ public sealed interface Message extends Encodable {
   }
 
   static Message read(ByteReader reader) {
-    int tag = reader.readTag(25);
+    int tag = reader.readTag(28);
     long epoch = reader.readLong();
     return switch (tag) {
       case 0 ->
@@ -101,6 +101,13 @@ public sealed interface Message extends Encodable {
       case 24 ->
           new PartRequest(
               epoch, reader.readLong(), reader.readList(CompactBlock.MAX_PART_COUNT, PartId::read));
+      case 25 ->
+          new Records(
+              epoch,
+              reader.readBoolean(),
+              reader.readList(Records.MAX_RECORD_COUNT, SubmittedRecord::read));
+      case 26 -> new InputSubmission(epoch, Inputs.read(reader));
+      case 27 -> new InputEscalation(epoch, Inputs.read(reader));
       default -> new LateVote(epoch, LateBallots.read(reader));
     };
   }
@@ -238,6 +245,36 @@ public sealed interface Message extends Encodable {
     @Override
     public void write(ByteWriter writer) {
       writer.writeByte(19).writeLong(epoch).write(input);
+    }
+  }
+
+  /**
+   * Records of the sender, or of other nodes whose Ed25519 signatures it has verified.
+   *
+   * @param isForRelay whether the receiver should pass them on to the leader
+   */
+  record Records(long epoch, boolean isForRelay, List<SubmittedRecord> records) implements Message {
+    public static final int MAX_RECORD_COUNT = 64;
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(25).writeLong(epoch).writeBoolean(isForRelay).writeList(records);
+    }
+  }
+
+  /** Proposals, withdrawals, evidence and a fence for a leader's next blocks of rules version 4. */
+  record InputSubmission(long epoch, Inputs inputs) implements Message {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(26).writeLong(epoch).write(inputs);
+    }
+  }
+
+  /** Like {@link Escalation}, from rules version 4 on. */
+  record InputEscalation(long epoch, Inputs input) implements Message {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(27).writeLong(epoch).write(input);
     }
   }
 

@@ -35,6 +35,10 @@ import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.codec.RandomValues;
 import coop.cirrane.core.epoch.EpochId;
 import coop.cirrane.core.evidence.SignedClaim;
+import coop.cirrane.core.range.Anchor;
+import coop.cirrane.core.range.RandomRanges;
+import coop.cirrane.core.range.RangeRecord;
+import coop.cirrane.core.range.VoterAttestation;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.Statement;
@@ -155,6 +159,12 @@ class MessageCodecTest {
     List<Certificate> certificates = createCertificates(values);
     List<BallotSet> sets = values.nextList(0, 3, values::nextBallotSet);
     List<SignedClaim> claims = values.nextList(0, 2, () -> values.nextEvidence().first());
+    RandomRanges ranges = new RandomRanges(values.random());
+    RangeRecord record =
+        new RangeRecord(
+            new Anchor(1, values.nextDigest()),
+            ranges.nextChoices(),
+            new VoterAttestation.Single(7, values.nextEd25519Signature()));
     return List.of(
         new BlockProposal(epoch, values.nextSignedBlock(), certificates),
         new BlockProposal(epoch, values.nextSignedBlock(), certificates, 1),
@@ -185,6 +195,19 @@ class MessageCodecTest {
         new Message.LateVote(epoch, values.nextLateBallots()),
         new Submission(epoch, values.nextBody()),
         new Message.Escalation(epoch, values.nextBody()),
+        new Message.Records(
+            epoch,
+            isPresent,
+            List.of(new SubmittedRecord(record, Optional.of(signature).filter(_ -> isPresent)))),
+        new Message.InputSubmission(
+            epoch,
+            new Inputs(
+                values.nextList(0, 2, values::nextProposal),
+                values.nextList(0, 2, values::nextWithdrawal),
+                values.nextList(0, 2, values::nextRecordEvidence),
+                values.nextList(0, 1, ranges::nextFence),
+                List.of())),
+        new Message.InputEscalation(epoch, Inputs.ofRecord(record)),
         new Message.Decline(epoch, number),
         new Message.ClockQuery(epoch, number),
         new Message.ClockReply(epoch, number, values.nextCounter(), 50),

@@ -1,4 +1,4 @@
-package coop.cirrane.consensus.ballot;
+package coop.cirrane.consensus.records;
 
 import com.google.common.primitives.Ints;
 import coop.cirrane.consensus.host.EpochContext;
@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
  * Divides the light nodes of this node's zone into groups, and draws two relays per group and
  * window. Every node derives the same from the schedule.
  */
-final class RelayGroups {
+public final class RelayGroups {
   /** The two relays of one group in one window. */
-  record Relays(int firstIndex, int backupIndex) {
-    boolean contains(int nodeIndex) {
+  public record Relays(int firstIndex, int backupIndex) {
+    public boolean contains(int nodeIndex) {
       return nodeIndex == firstIndex || nodeIndex == backupIndex;
     }
   }
@@ -35,7 +35,7 @@ final class RelayGroups {
   private final long groupWeight;
   private final NavigableMap<Long, int[]> relaysByWindow = new TreeMap<>();
 
-  RelayGroups(EpochContext context) {
+  public RelayGroups(EpochContext context) {
     this.context = context;
     zone = context.schedule.getZone(Math.max(0, context.selfIndex));
     BitSet directNodes = new BitSet();
@@ -57,7 +57,7 @@ final class RelayGroups {
     }
   }
 
-  long getMeanGroupWeight() {
+  public long getMeanGroupWeight() {
     return groupWeight;
   }
 
@@ -65,7 +65,7 @@ final class RelayGroups {
    * Returns the node's relays in {@code window}, or null if it sends directly or is in another
    * zone.
    */
-  @Nullable Relays findRelays(int nodeIndex, long window) {
+  public @Nullable Relays findRelays(int nodeIndex, long window) {
     int groupIndex = nodeIndex < groupIndexes.length && window >= 0 ? groupIndexes[nodeIndex] : -1;
     if (groupIndex < 0) {
       return null;
