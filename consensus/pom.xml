@@ -47,8 +47,8 @@
       <id>mutate-consensus</id>
       <properties>
         <mutation.skip>false</mutation.skip>
-        <targetClasses>coop.cirrane.consensus.safety.*,coop.cirrane.consensus.signing.*,coop.cirrane.consensus.recovery.*</targetClasses>
-        <targetTests>coop.cirrane.consensus.safety.*Test,coop.cirrane.consensus.signing.*Test,coop.cirrane.consensus.recovery.*Test,coop.cirrane.consensus.protocol.MessageCodecTest</targetTests>
+        <targetClasses>coop.cirrane.consensus.ballotsigning.*,coop.cirrane.consensus.safety.*,coop.cirrane.consensus.signing.*,coop.cirrane.consensus.recovery.*</targetClasses>
+        <targetTests>coop.cirrane.consensus.ballotsigning.*Test,coop.cirrane.consensus.safety.*Test,coop.cirrane.consensus.signing.*Test,coop.cirrane.consensus.recovery.*Test,coop.cirrane.consensus.protocol.MessageCodecTest</targetTests>
       </properties>
     </profile>
   </profiles>
