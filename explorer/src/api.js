@@ -49,6 +49,7 @@ const NEWEST = Number.MAX_SAFE_INTEGER;
 const MAX_SCHEDULE_COUNT = 512;
 const MAX_SCHEDULED_VERSION_COUNT = 100;
 const MAX_CACHED_EPOCH_COUNT = 32;
+const MAX_SKIPPED_PAGE_COUNT = 40;
 /** Omits every epoch transition from an answer. */
 const WITHOUT_TRANSITIONS = { known_epoch: Number.MAX_SAFE_INTEGER };
 
@@ -192,6 +193,48 @@ export async function fetchEntries(parameters) {
   });
   return { ...page, entries: page.entries.reverse() };
 }
+
+/**
+ * Returns the first page from `cursor` on that has a row, the last page, or an empty one after a bounded number.
+ *
+ * @template P
+ * @param {string | number | undefined} cursor
+ * @param {(cursor: string | number | undefined) => Promise<P>} fetchPage
+ * @param {(page: P) => [rows: unknown[], nextCursor: string | number | null]} splitPage
+ */
+async function skipEmptyPages(cursor, fetchPage, splitPage) {
+  for (let skippedCount = 0; ; skippedCount++) {
+    const page = await fetchPage(cursor);
+    const [rows, nextCursor] = splitPage(page);
+    if (rows.length > 0 || nextCursor === null || skippedCount === MAX_SKIPPED_PAGE_COUNT) return page;
+    cursor = nextCursor;
+  }
+}
+
+/** @type {(parameters: Parameters) => ReturnType<typeof fetchKeys>} */
+export const searchKeys = (parameters) =>
+  skipEmptyPages(
+    parameters.from,
+    (from) => fetchKeys({ ...parameters, from }),
+    (page) => [page.keys, page.next_cursor],
+  );
+/** @type {(parameters: Parameters) => Promise<OpenProposalList>} */
+export const searchOpenProposals = (parameters) =>
+  skipEmptyPages(
+    parameters.before,
+    (before) => fetchOpenProposals({ ...parameters, before }),
+    (page) => [page.proposals, page.next_cursor],
+  );
+/** @type {(parameters: Parameters, isMatch: (item: ListedEntry) => boolean) => Promise<EntryList>} */
+export const searchEntries = (parameters, isMatch) =>
+  skipEmptyPages(
+    parameters.before,
+    async (before) => {
+      const page = await fetchEntries({ ...parameters, before });
+      return { ...page, entries: page.entries.filter(isMatch) };
+    },
+    (page) => [page.entries, page.next_index],
+  );
 
 /** @type {Map<string, EpochResponse>} */
 const epochCache = new Map();

@@ -1,5 +1,5 @@
 import { createElement, createGroup, createInlineProse, createLink, createNote } from "./dom.js";
-import { formatInteger, formatTime } from "./format.js";
+import { foldText, formatInteger, formatTime } from "./format.js";
 import { createTable } from "./table.js";
 
 /** @import { Proposal } from "./api.js" */
@@ -34,13 +34,15 @@ export function getTitle(proposal) {
 }
 
 /**
- * @param {Proposal | undefined} proposal
- * @param {string} part of a key, in any letter case
+ * Returns the test of a search on a change. `part` is a part of its key, in any letter case, with any accents.
+ *
+ * @param {{type?: string, key?: string, part?: string | null}} filter
+ * @returns {(change: Change) => boolean}
  */
-export function hasKeyPart(proposal, part) {
-  return (
-    proposal !== undefined && listChanges(proposal).some(({ key }) => key.toLowerCase().includes(part.toLowerCase()))
-  );
+export function createChangeMatcher({ type, key, part }) {
+  const foldedPart = foldText(part ?? "");
+  return (change) =>
+    (!type || change.type === type) && (!key || change.key === key) && foldText(change.key).includes(foldedPart);
 }
 
 /** @param {{type: string, key: string}} change */

@@ -6,9 +6,11 @@ import { formatInteger } from "./format.js";
 
 const RIGHT_TO_LEFT_LETTER =
   "[\\u0590-\\u08ff\\ufb1d-\\ufdff\\ufe70-\\ufefc\\u{10800}-\\u{10fff}\\u{1e800}-\\u{1efff}]";
-const PHRASE = `${RIGHT_TO_LEFT_LETTER}(?:(?:(?!${RIGHT_TO_LEFT_LETTER})\\P{L})*${RIGHT_TO_LEFT_LETTER})*`;
-/** Right-to-left words with the numbers and punctuation between them, and after them if the text ends there. */
-const RIGHT_TO_LEFT_PHRASE = new RegExp(`(${PHRASE}(?:\\P{L}+$)?)`, "u");
+/** Right-to-left words with the numbers and punctuation between them. */
+const RIGHT_TO_LEFT_PHRASE = new RegExp(
+  `(${RIGHT_TO_LEFT_LETTER}(?:(?:(?!${RIGHT_TO_LEFT_LETTER})\\P{L})*${RIGHT_TO_LEFT_LETTER})*)`,
+  "u",
+);
 /** An escape of escapeText, or of a JSON string. */
 const ESCAPE = /(\\u\{[0-9a-f]+\}|\\u[0-9a-fA-F]{4}|\\["\\/bfnrt])/;
 
@@ -36,6 +38,9 @@ export function createElement(tagName, properties, ...children) {
 function createText(text) {
   const parts = text.split(RIGHT_TO_LEFT_PHRASE);
   if (parts.length === 1) return escapeText(text);
+  // The numbers at the ends follow the direction of the whole text. If only those at one end joined a phrase, a number
+  // before it and a number after it would both be drawn on its left.
+  if (parts.length === 3 && !/\p{L}/u.test(parts[0] + parts[2])) return createIsolate("bdi", escapeText(text));
   const span = document.createElement("span");
   span.append(
     ...parts.map((part, index) => (index % 2 === 0 ? escapeText(part) : createIsolate("bdi", escapeText(part)))),

@@ -39,7 +39,7 @@ export function createEpochsPage(query, signal) {
         ["Epoch", ({ epoch }) => createLink("weights", { epoch }, epoch)],
         ["Changes", ({ descriptions }) => createList(descriptions, "No weight, key or threshold changed."), "wrapped"],
         [
-          "Decided by",
+          "Decisions",
           ({ causes }) =>
             createList(causes.map(createCauseLink), "No decision: an upgrade, or a node that lost its journal."),
           "wrapped",
@@ -108,7 +108,11 @@ function createCauseLink({ entry, proposal }) {
   return (
     entry.kind === "decision" &&
     proposal &&
-    createLink("proposal", { id: entry.proposal_id }, `${getTitle(proposal)}, proposed by ${proposal.member_id}`)
+    createLink(
+      "proposal",
+      { id: entry.proposal_id },
+      `Entry ${formatInteger(entry.index)}, on ${getTitle(proposal)}, proposed by ${proposal.member_id}`,
+    )
   );
 }
 

@@ -1,4 +1,3 @@
-import { fetchEpoch, fetchTypes } from "./api.js";
 import { createControls, createElement, createLink, getPageUrl } from "./dom.js";
 
 /**
@@ -36,22 +35,6 @@ export function createQueryForm(pageName, query, fields, refresh) {
     else location.hash = url;
   };
   return form;
-}
-
-/**
- * Explains an empty result by a member or a type that the current epoch lacks.
- *
- * @param {Record<string, string>} filter
- */
-export async function describeUnknownName({ member_id, type }) {
-  if (!member_id && !type) return undefined;
-  const { members, epoch } = (await fetchEpoch("current")).snapshot;
-  if (member_id && !members.some((member) => member.member_id === member_id))
-    return `No current member has the ID "${member_id}". The Weights page lists the members.`;
-  const names = (await fetchTypes(epoch)).map(({ name }) => name);
-  return type && !names.includes(type)
-    ? `No type has the name "${type}". The types are ${names.join(", ")}.`
-    : undefined;
 }
 
 /** @type {Field[]} */

@@ -17,3 +17,15 @@ export function formatPercent(part, total) {
 export function formatTime(timestampMs) {
   return `${new Date(timestampMs).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 }
+
+/**
+ * Removes the differences of letter case, accents and Unicode composition, as the node's SearchText does.
+ *
+ * @param {string} text
+ */
+export function foldText(text) {
+  return text
+    .normalize("NFD")
+    .replace(/\p{Mn}/gu, "")
+    .toUpperCase();
+}

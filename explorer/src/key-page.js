@@ -1,5 +1,6 @@
 import { fetchEpoch, fetchHistory, fetchKeys, fetchOpenProposals } from "./api.js";
 import {
+  createChangeMatcher,
   createGovernanceNote,
   createScheduleList,
   createValueBlock,
@@ -77,7 +78,7 @@ export function createKeyPage(query, signal) {
       openProposals.length > 0 &&
         createSection(
           "Open proposals",
-          createOpenProposalTable(openProposals),
+          createOpenProposalTable(openProposals, createChangeMatcher({ type, key })),
           openList.next_cursor !== null &&
             createControls(createLink("open", { type, key_contains: key }, "Further open proposals")),
         ),

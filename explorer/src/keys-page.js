@@ -1,4 +1,4 @@
-import { fetchEpoch, fetchKeys } from "./api.js";
+import { fetchEpoch, searchKeys } from "./api.js";
 import {
   createGovernanceNote,
   createKeyLink,
@@ -7,7 +7,7 @@ import {
   getShownVersion,
   GOVERNANCE_TYPES,
 } from "./changes.js";
-import { createGroup, createHeading, createSection } from "./dom.js";
+import { createGroup, createHeading, createNote, createSection } from "./dom.js";
 import { createPager, createQueryForm } from "./form.js";
 import { formatTime } from "./format.js";
 import { createTable } from "./table.js";
@@ -21,8 +21,12 @@ export function createKeysPage(query, signal) {
 
   async function render() {
     const parameters = { contains: query.get("part") ?? "", type: query.get("type") ?? "" };
-    const { keys, next_cursor } = await fetchKeys({ ...parameters, from: pager.cursor, limit: PAGE_SIZE });
-    return [createSection("Values", await createKeyTable(keys), pager.createControls(keys.length, next_cursor))];
+    const { keys, next_cursor } = await searchKeys({ ...parameters, from: pager.cursor, limit: PAGE_SIZE });
+    const table =
+      keys.length === 0 && next_cursor !== null
+        ? createNote("No match yet. The next page searches further.")
+        : await createKeyTable(keys);
+    return [createSection("Values", table, pager.createControls(keys.length, next_cursor))];
   }
 
   const region = createLiveRegion(signal, render);
@@ -34,7 +38,7 @@ export function createKeysPage(query, signal) {
   return [createHeading("Keys"), createQueryForm("keys", query, fields, region.refresh), region.element];
 }
 
-/** @param {Awaited<ReturnType<typeof fetchKeys>>["keys"]} keys */
+/** @param {Awaited<ReturnType<typeof searchKeys>>["keys"]} keys */
 export async function createKeyTable(keys) {
   const currentEpoch = keys.some(({ type }) => GOVERNANCE_TYPES.includes(type)) && (await fetchEpoch("current"));
 

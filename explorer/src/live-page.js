@@ -41,7 +41,7 @@ export function createLivePage(_, signal) {
         openList.proposals.length > 0 &&
           createControls(createLink("open", {}, "All open proposals, and who has yet to vote")),
       ),
-      createSection("Latest entries", createEntryTable(entries, "The ledger is empty.")),
+      createSection("Latest entries", await createEntryTable(entries, "The ledger is empty.")),
     ];
   }
 

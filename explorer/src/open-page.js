@@ -1,7 +1,8 @@
-import { fetchOpenProposals, fetchTally } from "./api.js";
+import { fetchTally, searchOpenProposals } from "./api.js";
 import { createBar } from "./bars.js";
+import { createChangeMatcher } from "./changes.js";
 import { createElement, createGroup, createHeading, createSection } from "./dom.js";
-import { createPager, createQueryForm, describeUnknownName } from "./form.js";
+import { createPager, createQueryForm } from "./form.js";
 import { formatPercent } from "./format.js";
 import { createOpenProposalTable } from "./listings.js";
 import { createLiveRegion } from "./view.js";
@@ -24,20 +25,20 @@ export function createOpenPage(query, signal) {
   const pager = createPager("open", query);
 
   async function render() {
-    const list = await fetchOpenProposals({ ...filter, before: pager.cursor, limit: PAGE_SIZE });
+    const list = await searchOpenProposals({ ...filter, before: pager.cursor, limit: PAGE_SIZE });
     const rows = await Promise.all(
       list.proposals.map(async (item) => ({ ...item, ...(await fetchTally(item.proposal_id)) })),
     );
     const isFiltered = Object.values(filter).some(Boolean) || pager.cursor !== undefined;
     const emptyText =
-      (rows.length === 0 && (await describeUnknownName(filter))) ||
-      (list.next_cursor !== null
+      list.next_cursor !== null
         ? "No match yet. The next page searches further."
         : isFiltered
           ? "No open proposal matches."
-          : undefined);
+          : undefined;
     const table = createOpenProposalTable(
       rows,
+      createChangeMatcher({ type: filter.type, part: filter.key_contains }),
       [
         ["Votes", ({ tally }) => createProgress(tally)],
         ["Yet to vote", ({ tally }) => createAbsentList(tally), "wrapped"],

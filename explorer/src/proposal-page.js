@@ -1,5 +1,5 @@
 import { addScheduledVersion } from "../../verifier-js/src/schedule.js";
-import { fetchHistory, fetchReceipt, fetchSchedules, fetchTally, fetchTypes } from "./api.js";
+import { fetchReceipt, fetchSchedules, fetchTally, fetchTypes } from "./api.js";
 import { createTallyChart } from "./bars.js";
 import {
   createChangeTable,
@@ -26,13 +26,11 @@ import {
 } from "./dom.js";
 import { formatTime } from "./format.js";
 import { createTable } from "./table.js";
+import { fetchValueStatuses } from "./value-status.js";
 import { createLiveRegion } from "./view.js";
 import { createVoteTable } from "./votes.js";
 
 /** @import { TallyResponse } from "./api.js" */
-
-/** Each costs the node a request per update. */
-const MAX_HISTORY_COUNT = 20;
 
 /** @type {import("./main.js").Page} */
 export function createProposalPage(query, signal) {
@@ -96,21 +94,9 @@ async function createCancellationNotice({ receipt, open_ballots }) {
  */
 async function createCancelledValueNotice(changes, index) {
   const values = changes.filter(({ type }) => !GOVERNANCE_TYPES.includes(type));
-  // A node that lacks the later entries refuses both requests, and the page then says so.
-  const schedules = await fetchSchedules(values).catch(() => []);
-  const unscheduled = values.filter(
-    (_, position) => !schedules[position]?.versions.some(({ ledger_index }) => ledger_index === index),
-  );
-  const statuses = await Promise.all(
-    unscheduled.slice(0, MAX_HISTORY_COUNT).map(({ type, key }) =>
-      fetchHistory({ type, key, before: index + 1, limit: 1 }).then(
-        ({ versions }) => versions[0]?.status,
-        () => undefined,
-      ),
-    ),
-  );
-  const cancelled = unscheduled.filter((_, position) => statuses[position] === "cancelled");
-  const uncheckedCount = unscheduled.length - statuses.filter(Boolean).length;
+  const statuses = await fetchValueStatuses(values.map(({ type, key }) => ({ type, key, index })));
+  const cancelled = values.filter((_, position) => statuses[position] === "cancelled");
+  const uncheckedCount = statuses.filter((status) => status === "unchecked").length;
   const alert =
     changes.length === 1
       ? createAlert(

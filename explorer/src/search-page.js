@@ -1,7 +1,8 @@
-import { fetchEntries, fetchEpoch, fetchKeys, fetchOpenProposals } from "./api.js";
-import { hasKeyPart } from "./changes.js";
+import { fetchEntries, fetchEpoch, fetchOpenProposals, searchEntries, searchKeys, searchOpenProposals } from "./api.js";
+import { createChangeMatcher, listChanges } from "./changes.js";
 import { createControls, createHeading, createLink, createSection } from "./dom.js";
-import { createPager, createQueryForm, describeUnknownName, PERIOD_FIELDS, readPeriod } from "./form.js";
+import { createPager, createQueryForm, PERIOD_FIELDS, readPeriod } from "./form.js";
+import { foldText } from "./format.js";
 import { createKeyTable } from "./keys-page.js";
 import { createEntryTable, createOpenProposalTable } from "./listings.js";
 import { createLiveRegion } from "./view.js";
@@ -9,6 +10,7 @@ import { createLiveRegion } from "./view.js";
 const PAGE_SIZE = 50;
 /** The node indexes only whole keys, so the page searches this many entries at a time for a part of one. */
 const SCAN_SIZE = 250;
+const SCAN_INTERVAL_MS = 10_000;
 const LOOKUP_ROW_COUNT = 15;
 const OUTCOMES = ["passed", "rejected", "expired", "withdrawn", "superseded"];
 
@@ -29,24 +31,22 @@ export function createSearchPage(query, signal) {
   const filter = Object.fromEntries(FILTER_FIELDS.map(({ name }) => [name, query.get(name) ?? ""]));
   const pager = createPager("search", query);
 
+  const part = query.get("part");
+  const isMatchingChange = createChangeMatcher({ ...filter, part });
+
   async function render() {
-    const part = query.get("part");
-    const { entries: scanned, next_index } = await fetchEntries({
-      ...filter,
-      ...readPeriod(query),
-      before: pager.cursor,
-      limit: part ? SCAN_SIZE : PAGE_SIZE,
-    });
-    const entries = scanned.filter(({ proposal }) => !part || hasKeyPart(proposal, part));
+    const { entries, next_index } = await searchEntries(
+      { ...filter, ...readPeriod(query), before: pager.cursor, limit: part ? SCAN_SIZE : PAGE_SIZE },
+      ({ proposal }) => !part || (proposal !== undefined && listChanges(proposal).some(isMatchingChange)),
+    );
     const emptyText =
-      (entries.length === 0 && (await describeUnknownName(filter))) ||
-      (next_index === null
+      next_index === null
         ? "No entry matches."
-        : `No entry from index ${next_index} on matches. The next page searches further.`);
+        : `No entry from index ${next_index} on matches. The next page searches further.`;
     return [
       createSection(
         "Results, newest first",
-        createEntryTable(entries, emptyText),
+        await createEntryTable(entries, emptyText, isMatchingChange),
         pager.createControls(entries.length, next_index),
         filter.key &&
           createControls(createLink("lookup", { text: filter.key }, "Keys and open proposals that contain this text")),
@@ -54,7 +54,7 @@ export function createSearchPage(query, signal) {
     ];
   }
 
-  const region = createLiveRegion(signal, render);
+  const region = createLiveRegion(signal, render, part ? { intervalMs: SCAN_INTERVAL_MS } : {});
   return [
     createHeading("Search decisions"),
     createQueryForm(
@@ -76,12 +76,13 @@ export function createLookupPage(query, signal) {
   const text = query.get("text") ?? "";
   const idPrefix = /^[0-9a-f]{8,64}$/i.test(text) && text.toLowerCase();
   const index = /^\d[\d,]{0,14}$/.test(text) && Number(text.replaceAll(",", ""));
+  const isMatchingChange = createChangeMatcher({ part: text });
 
   async function render() {
     const [{ snapshot }, keyList, openList, openById, decidedById, atIndex, failedLists] = await Promise.all([
       fetchEpoch("current"),
-      fetchKeys({ contains: text, limit: LOOKUP_ROW_COUNT }),
-      fetchOpenProposals({ key_contains: text, limit: LOOKUP_ROW_COUNT }),
+      searchKeys({ contains: text, limit: LOOKUP_ROW_COUNT }),
+      searchOpenProposals({ key_contains: text, limit: LOOKUP_ROW_COUNT }),
       idPrefix && fetchOpenProposals({ id_prefix: idPrefix }),
       idPrefix && fetchEntries({ id_prefix: idPrefix }),
       index !== false && fetchEntries({ from: index, before: index + 1 }),
@@ -91,12 +92,12 @@ export function createLookupPage(query, signal) {
     const proposals = [openById, openList].flatMap((list) => (list ? list.proposals : []));
     const failedEntries = failedLists
       .flatMap((list) => list.entries)
-      .filter(({ proposal }) => hasKeyPart(proposal, text))
+      .filter(({ proposal }) => proposal && listChanges(proposal).some(isMatchingChange))
       .sort((a, b) => b.entry.index - a.entry.index);
     const hasMoreFailed =
       failedEntries.length > LOOKUP_ROW_COUNT || failedLists.some((list) => list.next_index !== null);
     /** @param {string} id */
-    const isMatch = (id) => id.toLowerCase().includes(text.toLowerCase());
+    const isMatch = (id) => foldText(id).includes(foldText(text));
     const links = [
       ...snapshot.members
         .filter(({ member_id }) => isMatch(member_id))
@@ -106,12 +107,12 @@ export function createLookupPage(query, signal) {
         .map(({ node_id }) => createLink("weights", { node: node_id }, `Node ${node_id}`)),
     ];
     return [
-      entries.length > 0 && createSection("Entries", createEntryTable(entries, "")),
+      entries.length > 0 && createSection("Entries", await createEntryTable(entries, "", isMatchingChange)),
       links.length > 0 && createSection("Members and nodes", createControls(...links)),
       (proposals.length > 0 || openList.next_cursor !== null) &&
         createSection(
           "Open proposals",
-          proposals.length > 0 && createOpenProposalTable(proposals),
+          proposals.length > 0 && createOpenProposalTable(proposals, isMatchingChange),
           openList.next_cursor !== null &&
             createControls(createLink("open", { key_contains: text }, "Search further open proposals")),
         ),
@@ -126,11 +127,15 @@ export function createLookupPage(query, signal) {
       (failedEntries.length > 0 || hasMoreFailed) &&
         createSection(
           "Proposals that did not pass",
-          createEntryTable(failedEntries.slice(0, LOOKUP_ROW_COUNT), "None of the newest ones matches."),
+          await createEntryTable(
+            failedEntries.slice(0, LOOKUP_ROW_COUNT),
+            "None of the newest ones matches.",
+            isMatchingChange,
+          ),
           hasMoreFailed && createControls(createLink("search", { part: text }, "Search further decisions")),
         ),
     ];
   }
 
-  return [createHeading("Look up: ", text), createLiveRegion(signal, render, { intervalMs: 10_000 }).element];
+  return [createHeading("Look up: ", text), createLiveRegion(signal, render, { intervalMs: SCAN_INTERVAL_MS }).element];
 }

@@ -1,4 +1,5 @@
 import { createControls, createElement, createGroup, createNote } from "./dom.js";
+import { foldText } from "./format.js";
 import { createRegion } from "./view.js";
 
 /** @import { Content } from "./dom.js" */
@@ -61,13 +62,13 @@ export function createFilteredTable(columns, getKeywords, filterText = "") {
   let maxRowCount = COLLAPSED_ROW_COUNT;
 
   function renderRows() {
-    const searchText = filter.value.trim().toLowerCase();
+    const searchText = foldText(filter.value.trim());
     // An exact match wins, so that the choice "no" does not select every "node-…".
-    const exactRows = rows.filter((row) => getKeywords(row).some((keyword) => keyword.toLowerCase() === searchText));
+    const exactRows = rows.filter((row) => getKeywords(row).some((keyword) => foldText(keyword) === searchText));
     const matchingRows =
       exactRows.length > 0
         ? exactRows
-        : rows.filter((row) => getKeywords(row).join(" ").toLowerCase().includes(searchText));
+        : rows.filter((row) => foldText(getKeywords(row).join(" ")).includes(searchText));
     const emptyText = rows.length > 0 ? "No row matches." : "";
     region.update(createTable(matchingRows.slice(0, maxRowCount), columns, (row) => getKeywords(row)[0], emptyText));
     filter.hidden = rows.length <= COLLAPSED_ROW_COUNT && filter.value === "" && document.activeElement !== filter;

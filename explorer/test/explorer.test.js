@@ -386,7 +386,10 @@ test("shows each change of an atomic proposal, and what it did to the next epoch
     subjects.map((text) => text.split(":")[0]),
     ["small-0", "small-1", "small-2", "dispatch_rule"],
   );
-  await page.getByRole("link", { name: "small-0, small-1, small-2 and 1 more, proposed by birch" }).click();
+  assert.equal(await page.getByText("Decided by").count(), 0);
+  await page
+    .getByRole("link", { name: /^Entry \d+, on small-0, small-1, small-2 and 1 more, proposed by birch$/ })
+    .click();
   await waitForText(proposal_id);
   await waitForText("80%: 832 of 1,040 to pass");
   await findRow("charter_change").waitFor();
@@ -571,14 +574,14 @@ test("keeps the focus while paging, and restores scroll and focus on going back"
 });
 
 test("explains an empty result, and finds a rejected proposal by part of its key", async () => {
-  for (const [route, text] of [
+  for (const [route, text] of /** @type {[string, string | RegExp][]} */ ([
     ["open?key_contains=absent", "No open proposal matches."],
-    ["open?type=tarif", 'No type has the name "tarif"'],
-    ["search?member_id=brich", 'No current member has the ID "brich"'],
+    ["open?type=tarif", /type must be one of .*tariff_parameter.*, got "tarif"/],
+    ["search?member_id=brich", 'no current or former member has the member_id "brich"'],
     ["search?part=K-PRICE", "reject/peak-price"],
     ["lookup?text=k-price", "Proposals that did not pass"],
     ["weights?epoch=0", "Total weight"],
-  ]) {
+  ])) {
     await openPage(route);
     await waitForText(text);
   }
@@ -743,6 +746,78 @@ test("says that an unrelated file with a proof's field name is not a proof", asy
       assert.equal(await page.locator(".alert:not(.open)").textContent(), "Not verified: this file is not a proof.");
     }
   });
+});
+
+test("shows the searched key of an atomic proposal, whatever its position and accents", async () => {
+  for (const prefix of ["table", "manual/table", "reject/table"]) {
+    const keys = ["a", "b", "c", "d", "Gen\u00e8ve"].map((name) => `${prefix}/${name}`);
+    const options = prefix.startsWith("manual") ? ["--no-wait"] : [];
+    await devnet.submitChanges(
+      keys.map((key, value) => ({ type: "dispatch_rule", key, value })),
+      ...options,
+    );
+  }
+  for (const [route, prefix] of [
+    ["search?key=table/Gen%C3%A8ve", "table"],
+    ["search?part=GENEVE", "table"],
+    ["keys?part=geneve", "table"],
+    ["open?key_contains=gene%CC%80ve", "manual/table"],
+    ["key?type=dispatch_rule&key=manual/table/Gen%C3%A8ve", "manual/table"],
+    ["lookup?text=geneve", "manual/table"],
+    ["lookup?text=geneve", "reject/table"],
+  ]) {
+    await loadPage(route);
+    await page
+      .locator("tbody")
+      .getByRole("link", { name: `${prefix}/Gen\u00e8ve`, exact: true })
+      .waitFor();
+  }
+});
+
+test("marks scheduled and cancelled values in a list of decisions", async () => {
+  for (const [value, date] of [
+    ["1", "2020-01-01"],
+    ["2", "2130-07-01"],
+    ["3", "2130-06-01"],
+  ])
+    await devnet.submitProposal("tariff_parameter", "listed", value, `--effective=${date}`);
+  for (const route of ["search?key=listed", "live"]) {
+    await loadPage(route);
+    await findRow("Effective 2130-06-01").filter({ hasText: "listed" }).waitFor();
+    assert.deepEqual(await findRow("listed").locator(".badge").allTextContents(), [
+      "passed",
+      "scheduled",
+      "passed",
+      "cancelled",
+      "passed",
+    ]);
+  }
+});
+
+test("draws a number before a right-to-left word unlike a number after it", async () => {
+  const word = "\u05e6\u05e4\u05d5\u05df";
+  const isNumberLeftByKey = {
+    [`zone/${word}/12`]: false,
+    [`zone/12/${word}`]: true,
+    [`${word}/12`]: true,
+    [`12/${word}`]: false,
+  };
+  await devnet.submitChanges(Object.keys(isNumberLeftByKey).map((key) => ({ type: "dispatch_rule", key, value: 1 })));
+  await loadPage(`keys?part=${encodeURIComponent(word)}`);
+  for (const [key, isNumberLeft] of Object.entries(isNumberLeftByKey)) {
+    const link = page.locator("tbody a").filter({ hasText: new RegExp(`^${key}$`) });
+    const [[digit], [letter]] = await Promise.all(["12", word].map((text) => measureCharacters(link, text)));
+    assert.equal(digit.x < letter.x, isNumberLeft, key);
+  }
+});
+
+test("opens a search on its first match, also behind pages without one", async () => {
+  await devnet.submitRows(
+    Array.from({ length: 600 }, (_, value) => ({ type: "dispatch_rule", key: `filler/${value}`, value })),
+  );
+  await loadPage("search?part=peak-price");
+  await waitForText("Page 1:");
+  assert.equal(await findRow("reject/peak-price").count(), 1);
 });
 
 test("interrupts a chart at a value that is no number", async () => {
