@@ -19,12 +19,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses and formats the times of options, cells and results. A date is a day in UTC. */
 public final class Times {
-  /** Only forms that no locale reads differently: a month's name, and a year of four digits. */
+  /**
+   * Only forms that no locale reads differently: a month's name or the year first, in four digits.
+   */
   private static final DateTimeFormatter DATE =
       new DateTimeFormatterBuilder()
           .parseCaseInsensitive()
           .appendPattern(
-              "[uuuu-MM-dd][[EEEE, ][EEE, ][d[.] MMMM uuuu][d[.] MMM uuuu][MMMM d[,] uuuu][MMM d[,] uuuu]][d-MMM-uuuu]")
+              "[uuuu-MM-dd][uuuu/M/d][uuuu.M.d][[EEEE, ][EEE, ][d[.] MMMM uuuu][d[.] MMM uuuu][MMMM d[,] uuuu][MMM d[,] uuuu]][d-MMM-uuuu]")
           .toFormatter(Locale.US)
           .withResolverStyle(ResolverStyle.STRICT);
 

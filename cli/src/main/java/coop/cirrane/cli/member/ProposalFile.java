@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import picocli.CommandLine.TypeConversionException;
@@ -39,6 +40,7 @@ final class ProposalFile {
           List.of("value", "expected_version"),
           true);
   private static final Pattern JSON_FILE_NAME = Pattern.compile("(?i).*\\.(json|jsonl|ndjson)");
+  private static final Pattern JSON_VERSION = Pattern.compile("([0-9]{1,18})(\\.0)?");
 
   private final ProposalFactory factory;
   private final ProposalDraft defaults;
@@ -152,11 +154,13 @@ final class ProposalFile {
     if (ProposalDraft.CURRENT_VERSION_NAME.equals(version.textValue())) {
       return ProposalDraft.CURRENT_VERSION;
     }
+    // Data frames write an integer column that has gaps as 3.0, and CSV converters as "3".
+    Matcher integer = JSON_VERSION.matcher(version.asText());
     checkArgument(
-        version.isIntegralNumber() && version.canConvertToLong() && version.longValue() >= 0,
+        integer.matches(),
         "expected_version must be an integer >= 0 or \"current\", got %s",
         version);
-    return version.longValue();
+    return Long.parseLong(integer.group(1));
   }
 
   private static String getText(JsonNode object, String name) {

@@ -743,6 +743,21 @@ class GovernanceCommandsTest {
             listsNewMember.apply("2998-01-01", "2999-01-01")));
   }
 
+  @Test
+  void filtersByAMemberThatWasAddedAndRemoved() {
+    Object key = MemberKey.generate("former").toPrivateKey().getPublicKey();
+    String admission =
+        Json.MAPPER.valueToTree(Map.of("action", "add_member", "key", key)).toString();
+    propose(0, "membership_change", "former", admission);
+    awaitEpoch(1);
+    propose(0, "membership_change", "former", "{\"action\":\"remove_member\"}");
+    awaitEpoch(2);
+
+    run(0, "list", "--member=former");
+    run(0, "export", "--member=former", "--format=csv", "--output=" + directory.resolve("a.csv"));
+    run(2, "list", "--member=never");
+  }
+
   private void vote(int nodeIndex, String proposalId, String choice) throws IOException {
     try (CirraneClient client = cluster.createClient(cluster.getUrl(nodeIndex))) {
       client

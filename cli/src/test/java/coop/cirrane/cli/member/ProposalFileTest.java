@@ -114,6 +114,9 @@ class ProposalFileTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "2027/04/01",
+        "2027/4/1",
+        "2027.04.01",
         "1 April 2027",
         "01 apr 2027",
         "April 1, 2027",
@@ -354,6 +357,22 @@ class ProposalFileTest {
     assertEquals(
         List.of("0.150", "true", "\"summer\"", "{\"max\": 5}"),
         signFile("proposals.csv", table).assertExitCode(0).findValuesAsText("value"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 0", "3.0, 0", "\"3\", 0", "3.5, 2", "-3, 2", "\"3.000\", 2", "[3], 2"})
+  void readsAJsonVersionThatIsAnIntegerInAnotherForm(String version, int expectedExitCode)
+      throws IOException {
+    signFile(
+            "a.jsonl",
+            "{\"type\":\"dispatch_rule\",\"key\":\"a\",\"value\":1,\"expected_version\":"
+                + version
+                + "}")
+        .assertExitCode(expectedExitCode);
+    if (expectedExitCode == 0) {
+      JsonNode proposal = Json.readFile(directory.resolve("signed.jsonl"), JsonNode.class);
+      assertEquals(3, proposal.get("expected_version").longValue());
+    }
   }
 
   @Test
