@@ -92,6 +92,7 @@ final class TreeUpdate {
     Page child = page.children[index];
     if (child == null) {
       child = loadChild(page, index);
+      loadedPages.remove(page.getSlotHash(index));
       memoryByteCount += child.getMemoryByteCount();
     }
     child = openPage(child, sequence);

@@ -14,6 +14,7 @@ import coop.cirrane.core.values.ValueKey;
 import coop.cirrane.core.values.ValueQuery;
 import coop.cirrane.ledger.table.StateTable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -72,6 +73,8 @@ class MapImportTest {
         (key, versions) -> target.versionsByKey.put(key, new ArrayList<>(versions)));
     target.timestampMs = source.timestampMs;
     target.nextLedgerIndex = source.nextLedgerIndex;
+    source.commitPut(new ValueKey("A", "least"), OptionalLong.empty());
+    target.commitPut(new ValueKey("A", "least"), OptionalLong.empty());
     source.commitRandomBlocks(new Random(2), 30, 9_000, 40);
     target.commitRandomBlocks(new Random(2), 30, 9_000, 40);
     checkSameContents();
@@ -112,6 +115,13 @@ class MapImportTest {
     assertRefused(
         "lacks an earlier value",
         () -> mapImport.addChunk(new MapChunk(next.path, next.items, List.of())));
+    assertRefused(
+        "does not start", () -> mapImport.addChunk(new MapChunk(next.path, List.of(), List.of())));
+    List<byte[]> extraValues = new ArrayList<>(next.earlierValues);
+    extraValues.addAll(Collections.nCopies(50, new byte[1]));
+    assertRefused(
+        "earlier value",
+        () -> mapImport.addChunk(new MapChunk(next.path, next.items, extraValues)));
     assertEquals(MerkleHashes.EMPTY_ROOT, ValueProver.load(table).root());
     finishImport(mapImport);
     checkSameContents();

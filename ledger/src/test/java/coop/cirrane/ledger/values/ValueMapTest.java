@@ -10,6 +10,7 @@ import coop.cirrane.core.merkle.MerkleHashes;
 import coop.cirrane.core.values.ValueKey;
 import coop.cirrane.ledger.table.KeyValue;
 import coop.cirrane.ledger.table.KeyVersion;
+import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.ledger.table.StateTable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -89,6 +90,8 @@ class ValueMapTest {
     ValueMap map = editor.build();
     assertEquals(MerkleHashes.EMPTY_ROOT, map.root());
     assertTrue(map.listChanges().isEmpty());
+    assertRefused("has built", editor::build);
+    assertRefused("has built", () -> editor.getVersion("a", toBuffer("k")));
     model.commit(map);
     assertRefused("child", () -> model.store.commit(map));
   }
@@ -120,18 +123,75 @@ class ValueMapTest {
   void aWriteDeletesTheValuesOfTheVersionsThatLeave() {
     ValueModel model = new ValueModel(0);
     model.commitRandomBlocks(new Random(1), 40, 30, 20);
-    assertTrue(countEarlierValues(model) > 0);
+    assertTrue(countRows(model, 0x34) > 0);
     Editor editor = model.store.load().edit(model.timestampMs);
     List.copyOf(model.versionsByKey.keySet())
         .forEach(key -> model.put(editor, key, OptionalLong.empty()));
     model.commit(editor.build());
-    assertEquals(0, countEarlierValues(model));
+    assertEquals(0, countRows(model, 0x34));
   }
 
-  private static int countEarlierValues(ValueModel model) {
+  @Test
+  void overwritesKeepTheRowsBoundedAndRarelyWriteAPage() {
+    ValueModel model = new ValueModel(24 << 20);
+    int pageWriteCount = 0;
+    for (int height = 0; height < 1_100; height++) {
+      Editor editor = model.store.load().edit(model.timestampMs);
+      model.put(editor, new ValueKey("a", "k" + height % 100), OptionalLong.empty());
+      ValueMap map = editor.build();
+      for (StateChange change : map.listChanges()) {
+        pageWriteCount +=
+            height >= 100 && change instanceof StateChange.Put put && put.key()[1] == 0x32 ? 1 : 0;
+      }
+      model.commit(map);
+    }
+    assertEquals(1_024, countRows(model, 0x31));
+    assertEquals(100, countRows(model, 0x33));
+    assertEquals(100, countRows(model, 0x35));
+    assertTrue(pageWriteCount <= countRows(model, 0x32));
+  }
+
+  @Test
+  void theLogsHoldABoundedNumberOfKeysAcrossRestarts() {
+    ValueModel model = new ValueModel(192 * 100);
+    for (int height = 0; height < 30; height++) {
+      Editor editor = model.store.load().edit(model.timestampMs);
+      for (int number = 0; number < 10; number++) {
+        model.put(editor, new ValueKey("a", "k" + number), OptionalLong.empty());
+      }
+      model.commit(editor.build());
+      model.restart();
+      assertEquals(Math.min(height + 1, 10), countRows(model, 0x31));
+      assertEquals(1, countRows(model, 0x35));
+    }
+  }
+
+  @Test
+  void refusesStoredPagesOfAnotherMap() {
+    ValueModel model = new ValueModel(0);
+    model.commitRandomBlocks(new Random(1), 10, 100, 40);
+    StateTable table = StateTable.openActive(model.rows);
+    byte[] leafKey = RowKeys.forPage(0, Page.LEAST_KEY);
+    byte[] rootKey = RowKeys.forPage(1, Page.LEAST_KEY);
+    StateChange oldLeaf = table.createPut(leafKey, table.getState(leafKey));
+    StateChange oldRoot = table.createPut(rootKey, table.getState(rootKey));
+    ValueKey key = model.versionsByKey.firstKey();
+    model.commitPut(key, OptionalLong.empty());
+    model.rows.writeState(List.of(oldLeaf));
+    assertRefused(
+        "not of this version", () -> model.store.load().findLatest(key.type(), key.key()));
+    model.rows.writeState(List.of(oldRoot));
+    model.restart();
+    assertRefused("has the root", model.store::load);
+  }
+
+  private static int countRows(ValueModel model, int prefix) {
     List<byte[]> keys = new ArrayList<>();
     StateTable.openActive(model.rows)
-        .scanState(new byte[] {0x34}, new byte[] {0x35}, (key, _) -> keys.add(key));
+        .scanState(
+            new byte[] {(byte) prefix},
+            new byte[] {(byte) (prefix + 1)},
+            (key, _) -> keys.add(key));
     return keys.size();
   }
 

@@ -2,6 +2,7 @@ package coop.cirrane.ledger.values;
 
 import static coop.cirrane.ledger.values.ValueModel.assertRefused;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -186,9 +187,17 @@ class ValueProofTest {
     model.commitPut(KEY, OptionalLong.of(1_300));
     ProvedLedger ledger = new ProvedLedger(model);
     checkState(model, readKey(ledger, KEY, 1_050).orElseThrow(), 1_050);
-    assertEquals(
-        false,
+    assertFalse(
         ledger.prove(new ValueQuery.Value(KEY, NONE)).leaves().getFirst().hasUnknownVersions());
+
+    ValueModel started = new ValueModel(1 << 20);
+    started.importKey(KEY, NONE, OptionalLong.of(started.timestampMs));
+    assertFalse(
+        new ProvedLedger(started)
+            .prove(new ValueQuery.Value(KEY, NONE))
+            .leaves()
+            .getFirst()
+            .hasUnknownVersions());
 
     ValueModel firstVersion = new ValueModel(1 << 20);
     firstVersion.importKey(KEY, OptionalLong.of(1_100));

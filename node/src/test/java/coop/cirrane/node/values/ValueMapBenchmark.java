@@ -70,8 +70,7 @@ public final class ValueMapBenchmark {
     ROWS,
     MAP,
     /** The map without memory for pages. */
-    WRITE_THROUGH,
-    AVL
+    WRITE_THROUGH
   }
 
   private final Structure structure;
@@ -79,7 +78,7 @@ public final class ValueMapBenchmark {
   private final BufferedDatabase database;
   private final StateTable table;
   private final ValueStore store;
-  private final AvlValueTree avlTree;
+
   private final Deque<ValueMap> unfinalized = new ArrayDeque<>();
 
   /** One key of each block. */
@@ -100,7 +99,6 @@ public final class ValueMapBenchmark {
             structure == Structure.WRITE_THROUGH
                 ? new MemoryLimits(0, 0, 0, 0, 0, 0, 0)
                 : MemoryLimits.DEFAULT);
-    avlTree = new AvlValueTree(table);
   }
 
   /** The arguments are a new directory, the structure, the keys, the seed and write counts. */
@@ -166,7 +164,6 @@ public final class ValueMapBenchmark {
       case NONE -> {}
       case ROWS -> storeRows(writes, firstIndex);
       case MAP, WRITE_THROUGH -> editMap(writes, firstIndex);
-      case AVL -> writeChanges(avlTree.putAll(writes, firstIndex, height * BLOCK_INTERVAL_MS));
     }
     if (height % BLOCKS_PER_FLUSH == 0) {
       database.flush(false);
