@@ -36,6 +36,8 @@ genesis at each start would trust retired keys again.
 Headers that are not final need no leader signature or notarization. A consistent forgery is a branch that never becomes final, and its records are void.
 
 `LyingNodeTest` mixes forks, forgeries, withheld blocks, boundaries, crashes inside writes and restored disks: 16 runs of 3,000 steps.
+Its first version missed a planted fault, the removed check of the anchor against the fence, because random requests rarely return to an old anchor.
+It now proves earlier anchors again and contradicts their ballots, and all 8 runs with restored disks catch that fault.
 
 ### What remains
 

@@ -50,6 +50,7 @@ class LyingNodeTest {
   private final List<EpochTransition> transitions = new ArrayList<>();
   private final NavigableSet<Long> fenceHeights = new TreeSet<>(Set.of(fixture.head.height()));
   private final ListMultimap<ProposalKey, Ballot> ballots = ArrayListMultimap.create();
+  private final List<Map.Entry<ProposalKey, Ballot>> signedBallots = new ArrayList<>();
   private final SetMultimap<ProposalKey, Choice> requestedChoices = HashMultimap.create();
   private final Multiset<String> resultCounts = HashMultiset.create();
   private MemoryDisk backup = new MemoryDisk();
@@ -131,6 +132,8 @@ class LyingNodeTest {
         fixture.disk = random.nextBoolean() ? backup.copy() : new MemoryDisk();
       }
       fixture.restart();
+    } else if (action < 90) {
+      contradictEarlierBallot();
     } else {
       requestRecord();
     }
@@ -197,13 +200,31 @@ class LyingNodeTest {
 
   private void requestRecord() {
     TestBlock anchor = pickBlock();
-    List<TestBlock> branch = anchor.listBranch();
     Map<Long, Choice> choices = new HashMap<>();
     for (int count = 1 + random.nextInt(3); count > 0; count--) {
       long number =
           Math.max(0, anchor.endNumber() - random.nextInt(random.nextBoolean() ? 15 : 90));
       choices.put(number, Choice.values()[1 + random.nextInt(3)]);
     }
+    sendRecord(anchor, choices);
+  }
+
+  /** Proves the anchor of a signed ballot again, and asks for another choice under it. */
+  private void contradictEarlierBallot() {
+    if (!signedBallots.isEmpty()) {
+      Map.Entry<ProposalKey, Ballot> earlier =
+          signedBallots.get(random.nextInt(signedBallots.size()));
+      TestBlock anchor = earlier.getValue().anchor();
+      if (anchor.height() < fixture.head.height()) {
+        fixture.process(fixture.proveFinal(anchor));
+      }
+      Choice choice = earlier.getValue().choice() == Choice.YES ? Choice.NO : Choice.YES;
+      sendRecord(anchor, Map.of(earlier.getKey().number(), choice));
+    }
+  }
+
+  private void sendRecord(TestBlock anchor, Map<Long, Choice> choices) {
+    List<TestBlock> branch = anchor.listBranch();
     choices.forEach(
         (number, choice) -> {
           if (number < anchor.endNumber()) {
@@ -238,6 +259,7 @@ class LyingNodeTest {
       }
     }
     ballots.put(key, ballot);
+    signedBallots.add(Map.entry(key, ballot));
   }
 
   /** Throws if no block of {@code branch} opened {@code number}. */
