@@ -1,9 +1,7 @@
 package coop.cirrane.consensus;
 
 import coop.cirrane.consensus.ballot.BallotCaster;
-import coop.cirrane.consensus.ballot.BallotPool;
 import coop.cirrane.consensus.ballot.BallotRelay;
-import coop.cirrane.consensus.dissemination.BlockStreamer;
 import coop.cirrane.consensus.dissemination.Disseminator;
 import coop.cirrane.consensus.dissemination.PartReceiver;
 import coop.cirrane.consensus.dissemination.Relay;
@@ -13,15 +11,17 @@ import coop.cirrane.consensus.host.BlockStage;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.LeaderTargets;
 import coop.cirrane.consensus.host.Tuning;
-import coop.cirrane.consensus.mempool.Mempool;
 import coop.cirrane.consensus.mempool.Outbox;
 import coop.cirrane.consensus.mempool.SubmissionRouter;
 import coop.cirrane.consensus.ordering.BlockReceiver;
 import coop.cirrane.consensus.ordering.EscalatedInput;
 import coop.cirrane.consensus.ordering.Escalator;
 import coop.cirrane.consensus.ordering.Heartbeats;
+import coop.cirrane.consensus.ordering.InputPipeline;
+import coop.cirrane.consensus.ordering.LegacyInputPipeline;
 import coop.cirrane.consensus.ordering.ProgressMonitor;
 import coop.cirrane.consensus.ordering.Proposer;
+import coop.cirrane.consensus.ordering.RecordInputPipeline;
 import coop.cirrane.consensus.ordering.VoteCollector;
 import coop.cirrane.consensus.ordering.Voter;
 import coop.cirrane.consensus.pacing.Availability;
@@ -30,6 +30,7 @@ import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.EpochCertificate;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.SharedSet;
+import coop.cirrane.consensus.records.RecordSender;
 import coop.cirrane.consensus.recovery.EpochRequester;
 import coop.cirrane.consensus.recovery.QueryLimiter;
 import coop.cirrane.consensus.recovery.Recovery;
@@ -44,12 +45,12 @@ import coop.cirrane.consensus.signing.SigningHistory;
 import coop.cirrane.consensus.sync.BlockFetcher;
 import coop.cirrane.consensus.sync.CertificateFetcher;
 import coop.cirrane.consensus.sync.ChainComparator;
-import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.SignedBlock;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
@@ -59,6 +60,7 @@ import coop.cirrane.ledger.LedgerState;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One epoch's consensus components. Messages change their state and request an advance, in which
@@ -90,9 +92,8 @@ final class EpochInstance {
   private final Disseminator disseminator;
   private final Relay relay;
   private final PartReceiver parts;
-  private final BlockStreamer streamer;
-  private final Mempool mempool;
-  private final BallotPool ballotPool;
+  private final RecordSender recordSender;
+  private final InputPipeline pipeline;
   private final BallotRelay ballotRelay;
   private final EpochRequester epochRequester;
   private final QueryLimiter queryLimiter;
@@ -132,7 +133,6 @@ final class EpochInstance {
     receiver = new BlockReceiver(context, certificates, tree, pacemaker, fetcher, relay, detector);
     parts = new PartReceiver(context, certificates, tree, relay, detector, this::onAssembledBlock);
     disseminator = new Disseminator(context, relay, parts);
-    streamer = new BlockStreamer(context, disseminator);
     voter =
         new Voter(
             context, certificates, tree, pacemaker, shared.blockClock, parts::createSignatureCheck);
@@ -145,17 +145,11 @@ final class EpochInstance {
               context.requestAdvance();
             });
     certificateFetcher = new CertificateFetcher(context, certificates, tree);
-    ballotPool = new BallotPool(context, tree::getTipState, streamer::offerInputs);
-    mempool =
-        new Mempool(
-            context,
-            tree,
-            ballotPool::getBatchIntervalMs,
-            this::proposeSoon,
-            streamer::offerInputs);
     ballotRelay = new BallotRelay(context);
     ballotCaster =
         new BallotCaster(context, certificates, tree, ballotRelay, recovery, shared.ownBallots);
+    recordSender = new RecordSender(context);
+    pipeline = createPipeline();
     proposer =
         new Proposer(
             context,
@@ -164,18 +158,13 @@ final class EpochInstance {
             voter,
             pacemaker,
             shared.blockClock,
-            mempool,
-            ballotPool,
-            streamer,
+            pipeline,
             this::onProposed);
-    escalatedInput =
-        new EscalatedInput(context, certificates, tree, pacemaker, mempool, ballotPool);
-    submissions = new SubmissionRouter(context, certificates, tree, pacemaker, mempool, outbox);
+    escalatedInput = new EscalatedInput(context, certificates, tree, pacemaker, pipeline);
+    submissions = new SubmissionRouter(context, tree, pacemaker, pipeline.getMempool(), outbox);
     queryLimiter = new QueryLimiter(context);
     epochRequester = new EpochRequester(context, submissions::submitRejoin);
-    escalator =
-        new Escalator(
-            context, certificates, pacemaker, voter, outbox, ballotCaster, escalatedInput);
+    escalator = new Escalator(context, certificates, pacemaker, voter, pipeline, escalatedInput);
     heartbeats = new Heartbeats(context, certificates, pacemaker, availability, voter, proposer);
     monitor =
         new ProgressMonitor(
@@ -187,6 +176,26 @@ final class EpochInstance {
             fetcher,
             certificateFetcher,
             escalatedInput);
+  }
+
+  private InputPipeline createPipeline() {
+    return context.epoch.rulesVersion() >= RulesVersion.FOURTH
+        ? new RecordInputPipeline(
+            context,
+            tree,
+            disseminator,
+            outbox,
+            recordSender,
+            _ -> Stream.empty(),
+            this::proposeSoon)
+        : new LegacyInputPipeline(
+            context,
+            tree,
+            disseminator,
+            outbox,
+            sentBeforeMs ->
+                ballotCaster.listOverdueInputs(sentBeforeMs, Integer.MAX_VALUE).stream(),
+            this::proposeSoon);
   }
 
   /** Loads what this node stored in this epoch before it started. It verified all of it then. */
@@ -265,12 +274,15 @@ final class EpochInstance {
       case Message.Ballots ballots -> onBallots(senderIndex, ballots);
       case Message.LateVote vote -> {
         claimExchange.onLateRecord(senderIndex, vote.record());
-        ballotPool.addLateBallots(senderIndex, vote.record());
-        proposeSoon();
+        pipeline.onMessage(senderIndex, vote);
       }
-      case Message.Submission submission ->
-          submissions.onSubmission(senderIndex, submission.items());
-      case Message.Escalation escalation -> onEscalation(senderIndex, escalation.input());
+      case Message.Submission _, Message.InputSubmission _, Message.Records _ ->
+          pipeline.onMessage(senderIndex, message);
+      case Message.Escalation escalation -> {
+        holdEscalatedBallots(senderIndex, escalation.input());
+        onEscalation(senderIndex, escalation);
+      }
+      case Message.InputEscalation escalation -> onEscalation(senderIndex, escalation);
       case Message.Decline decline -> {
         pacemaker.onDecline(senderIndex, decline.window());
         monitor.nullifyIfDue();
@@ -284,7 +296,6 @@ final class EpochInstance {
                   certificates.getCertificatesFrom(
                       Math.clamp(request.fromView(), Views.BASE_VIEW, Views.MAX_VIEW))));
       case Message.Claims claims -> claimExchange.onClaims(senderIndex, claims);
-      case Message.Records _, Message.InputSubmission _, Message.InputEscalation _ -> {}
       default ->
           throw new IllegalArgumentException(
               "not a consensus message: " + message.getClass().getSimpleName());
@@ -302,30 +313,24 @@ final class EpochInstance {
     if (ballots.isForRelay()) {
       ballotRelay.forwardSets(senderIndex, ballots.sets());
     } else {
-      ballotPool.addSets(senderIndex, ballots.sets());
-      proposeSoon();
+      pipeline.onMessage(senderIndex, ballots);
+    }
+  }
+
+  private void holdEscalatedBallots(int senderIndex, BlockBody input) {
+    if (LegacyInputPipeline.isEscalatable(input)) {
+      input.lateBallots().forEach(record -> claimExchange.onLateRecord(senderIndex, record));
+      input
+          .ballotSets()
+          .forEach(set -> claimExchange.onSets(senderIndex, List.of(new SharedSet(set))));
     }
   }
 
   /** A leader admits an escalated input like any other. */
-  private void onEscalation(int senderIndex, BlockBody input) {
-    if (!EscalatedInput.isEscalatable(input)) {
-      return;
+  private void onEscalation(int senderIndex, Message escalation) {
+    if (pipeline.admitEscalation(senderIndex, escalation)) {
+      escalatedInput.offerInput(senderIndex, escalation);
     }
-    if (!input.lateBallots().isEmpty()) {
-      claimExchange.onLateRecord(senderIndex, input.lateBallots().getFirst());
-      ballotPool.addEscalatedLateBallots(
-          senderIndex, input.lateBallots().getFirst(), tree.getTipState());
-      proposeSoon();
-    } else if (input.ballotSets().isEmpty()) {
-      submissions.onSubmission(senderIndex, input);
-    } else {
-      BallotSet set = input.ballotSets().getFirst();
-      claimExchange.onSets(senderIndex, List.of(new SharedSet(set)));
-      ballotPool.addEscalatedSet(senderIndex, set);
-      proposeSoon();
-    }
-    escalatedInput.offerInput(senderIndex, input);
   }
 
   private void onProposed(PendingBlock pending) {
@@ -340,7 +345,7 @@ final class EpochInstance {
           window == targets.currentWindow()
               && targets.lastWindow() > window
               && !context.isLeader(window + 1);
-      streamer.sendBlock(
+      pipeline.sendBlock(
           pending.signed, justification, isHandoff ? context.schedule.getLeader(window + 1) : -1);
       context.replica.listener().onBlockReceived(header);
       tree.add(pending);
@@ -473,7 +478,7 @@ final class EpochInstance {
     if (pacemaker.updateView()) {
       collector.prune();
       if (!context.leadsWithin(certificates.getCurrentWindow(), Tuning.UPCOMING_WINDOW_COUNT)) {
-        mempool.clear();
+        pipeline.getMempool().clear();
       }
     }
     LeaderTargets newTargets = pacemaker.computeTargets();
@@ -516,7 +521,7 @@ final class EpochInstance {
     tree.prune();
     executed.openedBatch().ifPresent(ballotCaster::onBatchOpened);
     ballotCaster.onCommitted(executed);
-    ballotPool.onCommitted(executed);
+    pipeline.onCommitted(executed);
 
     submissions.onCommitted(block, head);
   }
@@ -525,7 +530,7 @@ final class EpochInstance {
     monitor.tick();
     availability.tick();
     heartbeats.sendIfDue();
-    streamer.runTick();
+    pipeline.runTick();
     if (!CatchUpRules.isLagging(certificates) && context.selfIndex >= 0) {
       ballotCaster.resendBallots(targets);
     }
@@ -542,7 +547,7 @@ final class EpochInstance {
 
   void runMaintenance() {
     ballotCaster.runMaintenance();
-    ballotPool.removeOldSets();
+    pipeline.runMaintenance();
     ballotRelay.runMaintenance();
     epochRequester.runMaintenance(ballotCaster.hasUnsignableChoice());
     claimExchange.runMaintenance(ballotCaster.areBallotsLate());

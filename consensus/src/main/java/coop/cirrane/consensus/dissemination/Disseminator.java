@@ -113,7 +113,8 @@ public final class Disseminator {
     return true;
   }
 
-  void sendWholeBlock(SignedBlock signed, List<Certificate> justification, int nextLeaderIndex) {
+  public void sendWholeBlock(
+      SignedBlock signed, List<Certificate> justification, int nextLeaderIndex) {
     sendBlock(
         signed,
         signed.block().getBodyByteCount(),
@@ -174,7 +175,7 @@ public final class Disseminator {
     }
   }
 
-  void runTick() {
+  public void runTick() {
     relay.runTick();
     receiver.removeObsoleteViews();
     if (!isKeyRequested

@@ -2,7 +2,7 @@ package coop.cirrane.consensus.mempool;
 
 import coop.cirrane.consensus.collect.FairQueue;
 import coop.cirrane.consensus.host.EpochContext;
-import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.OffenseKey;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.core.Limits;
@@ -11,7 +11,6 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
-import coop.cirrane.core.receipt.ChoiceConflict;
 import coop.cirrane.crypto.Ed25519PublicKey;
 import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.LedgerState;
@@ -43,6 +42,8 @@ public final class Mempool {
   final RejoinLimiter rejoinLimiter;
 
   private final EpochContext context;
+  private final BlockTree tree;
+  private final Predicate<Evidence> verifyEvidence;
   private final Runnable onWork;
 
   /** By sender, the withdrawals and evidence added since the last block. */
@@ -62,9 +63,12 @@ public final class Mempool {
       EpochContext context,
       BlockTree tree,
       LongSupplier getBatchIntervalMs,
+      Predicate<Evidence> verifyEvidence,
       Runnable onWork,
       Consumer<List<SignedProposal>> onStaged) {
     this.context = context;
+    this.tree = tree;
+    this.verifyEvidence = verifyEvidence;
     this.onWork = onWork;
     addedCounts = new int[context.getNodeCount()];
     proposals = new ProposalPool(context, tree, getBatchIntervalMs, onWork, onStaged);
@@ -82,7 +86,25 @@ public final class Mempool {
         || rejoinsByNode.values().stream().anyMatch(rejoinLimiter::isWork);
   }
 
-  void addWithdrawals(int senderIndex, List<Withdrawal> items, LedgerState tip) {
+  /** Returns whether this node leads soon enough to hold inputs for its blocks. */
+  public boolean isAccepting() {
+    return context.leadsWithin(tree.getCurrentWindow(), Tuning.UPCOMING_WINDOW_COUNT);
+  }
+
+  public void addInputs(
+      int senderIndex,
+      List<SignedProposal> newProposals,
+      List<Withdrawal> newWithdrawals,
+      List<Evidence> newEvidence) {
+    proposals.addProposals(senderIndex, newProposals);
+    if (!newWithdrawals.isEmpty() || !newEvidence.isEmpty()) {
+      LedgerState tip = tree.getTipState();
+      addWithdrawals(senderIndex, newWithdrawals, tip);
+      addEvidence(senderIndex, newEvidence, tip);
+    }
+  }
+
+  private void addWithdrawals(int senderIndex, List<Withdrawal> items, LedgerState tip) {
     Digest ledgerId = context.epoch.genesis().ledgerId();
     addVerified(
         senderIndex,
@@ -93,21 +115,27 @@ public final class Mempool {
         item -> item.verify(context.replica.scheme(), ledgerId));
   }
 
-  public void addEvidence(int senderIndex, List<Evidence> items, LedgerState tip) {
-    ReplicaContext replica = context.replica;
+  private void addEvidence(int senderIndex, List<Evidence> items, LedgerState tip) {
     addVerified(
         senderIndex,
         items,
         evidence,
-        OffenseKey::fromEvidence,
+        item -> OffenseKey.fromEvidence(item, tip),
         item -> item.epoch() <= context.getEpochNumber() && tip.isNewEvidence(item),
-        item -> ChoiceConflict.verifyEvidence(replica.scheme(), item, replica.ledger()::findEpoch));
+        verifyEvidence);
   }
 
-  /** Requires a verified record. */
-  void addRejoin(Rejoin rejoin) {
-    rejoinsByNode.put(rejoin.nodeIndex(), rejoin);
-    onWork.run();
+  public void addRejoins(int senderIndex, List<Rejoin> rejoins) {
+    for (Rejoin rejoin : rejoins) {
+      if (!rejoinLimiter.isObsolete(rejoin)) {
+        if (!rejoin.verify(context.replica.scheme(), context.epoch)) {
+          context.ignoreNode(senderIndex, "invalid signature on a rejoin record");
+          return;
+        }
+        rejoinsByNode.put(rejoin.nodeIndex(), rejoin);
+        onWork.run();
+      }
+    }
   }
 
   private <K, T> void addVerified(

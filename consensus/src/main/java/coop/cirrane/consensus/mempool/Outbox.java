@@ -9,19 +9,25 @@ import coop.cirrane.consensus.collect.FairQueue;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.OffenseKey;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.block.Rejoin;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.core.range.Fence;
 import coop.cirrane.crypto.Ed25519PublicKey;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.Rejection;
+import coop.cirrane.ledger.engine.BlockOutcome;
+import coop.cirrane.ledger.engine.EngineState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -49,6 +55,7 @@ public final class Outbox {
   private final Multiset<Ed25519PublicKey> withdrawingMembers = HashMultiset.create();
   private final Map<OffenseKey, Accepted<Evidence>> evidence = new LinkedHashMap<>();
   private @Nullable Accepted<Rejoin> rejoin;
+  private @Nullable Accepted<Fence> fence;
   private @Nullable SubmissionRouter router;
   private long otherInputsSentMs;
   private int otherInputsResendCount;
@@ -118,7 +125,7 @@ public final class Outbox {
    */
   public void addOwnEvidence(Evidence item) {
     if (isNewEvidence(item)) {
-      evidence.put(OffenseKey.fromEvidence(item), accept(item));
+      evidence.put(createKey(item), accept(item));
       storeEvidence.accept(item);
       sendOtherInputs(List.of(), List.of(item), List.of());
     }
@@ -126,7 +133,11 @@ public final class Outbox {
 
   private boolean isNewEvidence(Evidence item) {
     return replica.getFinalizedState().isNewEvidence(item)
-        && !evidence.containsKey(OffenseKey.fromEvidence(item));
+        && !evidence.containsKey(createKey(item));
+  }
+
+  private OffenseKey createKey(Evidence item) {
+    return OffenseKey.fromEvidence(item, replica.getFinalizedState());
   }
 
   public Stream<Evidence> streamEvidence() {
@@ -139,16 +150,26 @@ public final class Outbox {
     sendOtherInputs(List.of(), List.of(), List.of(record));
   }
 
+  /** Requires this node's own fence, signed with its current key. */
+  void addFence(Fence ownFence) {
+    fence = accept(ownFence);
+    getRouter().submitToLeaders(-1, Inputs.ofFence(ownFence), List.of());
+  }
+
   private <T> Accepted<T> accept(T item) {
     otherInputsResendCount = 0;
     return new Accepted<>(item, replica.getNowMs());
   }
 
   public void onCommitted(ExecutedBlock block) {
-    BlockBody body = block.block().getBody();
-
+    BlockBody body = block.block().hasParts() ? BlockBody.EMPTY : block.block().getBody();
+    boolean hasEvidence =
+        !body.evidence().isEmpty()
+            || (block instanceof BlockOutcome outcome && !outcome.evidence().isEmpty());
     proposals.onCommitted(block.block());
-    if (!body.withdrawals().isEmpty() || !body.evidence().isEmpty()) {
+    if (!body.withdrawals().isEmpty()
+        || block.block().hasPart(BodyPart.Withdrawals.class)
+        || hasEvidence) {
       otherInputsResendCount = 0;
     }
     if (rejoin != null && body.rejoins().contains(rejoin.item())) {
@@ -161,9 +182,59 @@ public final class Outbox {
         }
       }
     }
-    if (!body.evidence().isEmpty() || !body.rejoins().isEmpty()) {
+    if (block instanceof BlockOutcome outcome) {
+      if (fence != null && !isFencePending(fence.item(), outcome)) {
+        fence = null;
+      }
+      if (outcome.block().header().closesEpoch()) {
+        moveEvidenceToNextEpoch(outcome);
+        return; // The next epoch's leaders get all inputs.
+      }
+    }
+    if (hasEvidence || !body.rejoins().isEmpty()) {
       evidence.values().removeIf(accepted -> !block.state().isNewEvidence(accepted.item()));
       sendOtherInputs(List.of(), listDueEvidence(), List.of());
+    }
+  }
+
+  /** A peer ignores the sender of a fence whose key a boundary has retired. */
+  private boolean isFencePending(Fence ownFence, BlockOutcome outcome) {
+    EngineState state = outcome.state();
+    int nodeIndex = state.epoch().snapshot().indexOfVoter(ownFence.voterNumber());
+    return nodeIndex >= 0
+        && state.voters().getVoter(nodeIndex).nonce().equals(ownFence.previousNonce())
+        && (!outcome.block().header().closesEpoch()
+            || ownFence.verify(replica.scheme(), state.epoch()));
+  }
+
+  /** Evidence of records must name a voter of the snapshot in the current epoch. */
+  private void moveEvidenceToNextEpoch(BlockOutcome boundary) {
+    Snapshot next = boundary.state().epoch().snapshot();
+    List<Accepted<Evidence>> held = List.copyOf(evidence.values());
+    evidence.clear();
+    for (Accepted<Evidence> accepted : held) {
+      Evidence item = accepted.item();
+      if (item instanceof Evidence.OfRecords pair && pair.epoch() == boundary.epoch().number()) {
+        int nodeIndex =
+            next.indexOfVoter(boundary.epoch().snapshot().getVoterNumber(pair.offenderIndex()));
+        if (nodeIndex >= 0) {
+          item =
+              new Evidence.OfRecords(
+                  next.epoch(),
+                  nodeIndex,
+                  pair.proposalNumber(),
+                  pair.first(),
+                  pair.second(),
+                  pair.ancestry());
+        }
+      }
+      // An entry in the boundary block may already cover it.
+      if (isNewEvidence(item)) {
+        evidence.put(createKey(item), new Accepted<>(item, accepted.acceptedMs()));
+        if (!item.equals(accepted.item())) {
+          storeEvidence.accept(item);
+        }
+      }
     }
   }
 
@@ -183,6 +254,9 @@ public final class Outbox {
       withdrawingMembers.clear();
       evidence.clear();
     }
+    evidence
+        .values()
+        .removeIf(accepted -> !replica.getFinalizedState().isNewEvidence(accepted.item()));
     proposals.onEpochStarted();
     // One under a member's retired key must not keep out one under its new key.
     for (Accepted<Withdrawal> accepted : List.copyOf(withdrawalsByProposal.values())) {
@@ -210,20 +284,23 @@ public final class Outbox {
     }
   }
 
-  /** Returns inputs that left before {@code sentBeforeMs} and that the tip lacks, one per body. */
-  public Stream<BlockBody> streamOverdueInputs(long sentBeforeMs) {
+  /**
+   * Returns inputs that left before {@code sentBeforeMs} and that the tip lacks, one per element.
+   */
+  public Stream<Inputs> streamOverdueInputs(long sentBeforeMs) {
     LedgerState tip = getRouter().getTipState();
     return Streams.concat(
+        streamOverdue(Stream.ofNullable(fence).toList(), sentBeforeMs).map(Inputs::ofFence),
         streamOverdue(evidence.values(), sentBeforeMs)
             .filter(tip::isNewEvidence)
-            .map(item -> BlockBody.ofOtherInputs(List.of(), List.of(item), List.of())),
+            .map(item -> Inputs.ofOtherInputs(List.of(), List.of(item), List.of())),
         streamOverdue(withdrawalsByProposal.values(), sentBeforeMs)
             .filter(item -> tip.checkWithdrawal(item).isEmpty())
-            .map(item -> BlockBody.ofOtherInputs(List.of(item), List.of(), List.of())),
+            .map(item -> Inputs.ofOtherInputs(List.of(item), List.of(), List.of())),
         proposals
             .streamOverdue(sentBeforeMs)
             .filter(signed -> !tip.containsProposal(signed))
-            .map(signed -> BlockBody.ofProposals(List.of(signed))));
+            .map(signed -> Inputs.ofProposals(List.of(signed))));
   }
 
   private static <T> Stream<T> streamOverdue(Collection<Accepted<T>> items, long sentBeforeMs) {
@@ -283,9 +360,10 @@ public final class Outbox {
 
   private void sendOtherInputs(
       List<Withdrawal> withdrawals, List<Evidence> dueEvidence, List<Rejoin> rejoins) {
-    BlockBody items = BlockBody.ofOtherInputs(withdrawals, dueEvidence, rejoins);
-    if (items.countInputs() > 0) {
-      getRouter().submitToLeaders(-1, items);
+    List<Fence> fences = fence == null ? List.of() : List.of(fence.item());
+    Inputs inputs = Inputs.ofOtherInputs(withdrawals, dueEvidence, fences);
+    if (inputs.countInputs() + rejoins.size() > 0) {
+      getRouter().submitToLeaders(-1, inputs, rejoins);
     }
   }
 

@@ -4,8 +4,8 @@ import com.google.common.base.Suppliers;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.mempool.MemberQueue.Pending;
+import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.core.block.Block;
-import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.LedgerState;
@@ -113,7 +113,7 @@ final class ProposalOutbox {
     if (byId.isEmpty()) {
       return;
     }
-    for (SignedProposal signed : block.getBody().proposals()) {
+    for (SignedProposal signed : block.listProposals()) {
       Pending pending = byId.get(signed.id());
       if (pending != null) {
         pending.queue.countOpened(replica.getNowMs());
@@ -217,7 +217,7 @@ final class ProposalOutbox {
     dueBySentWindow.forEach(
         (sentWindow, due) -> {
           for (List<SignedProposal> chunk : splitIntoMessages(due)) {
-            router.get().submitToLeaders(sentWindow, BlockBody.ofProposals(chunk));
+            router.get().submitToLeaders(sentWindow, Inputs.ofProposals(chunk), List.of());
           }
         });
   }

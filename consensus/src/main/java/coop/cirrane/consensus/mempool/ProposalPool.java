@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
@@ -189,7 +190,11 @@ public final class ProposalPool {
    * Moves proposals into a block, and returns whether they need it: it opens one, or its time makes
    * the refusal of a late one final.
    */
-  public boolean takeProposals(BlockBuilder builder, LedgerState parent, long timestampMs) {
+  public boolean takeProposals(
+      BlockBuilder builder,
+      LedgerState parent,
+      long timestampMs,
+      Consumer<SignedProposal> beforeOffer) {
     if (builder.isBatchFull()) {
       return false;
     }
@@ -201,11 +206,38 @@ public final class ProposalPool {
       } else if (builder.isBatchFull()) {
         enqueue(received);
       } else {
+        beforeOffer.accept(received.proposal());
         needsBlock |= builder.addProposal(received.proposal());
       }
     }
     clearStaged();
     return needsBlock || takeLateProposals(parent, timestampMs);
+  }
+
+  /**
+   * Starts a child of {@code tip} that is never built, and whose time no honest leader's precedes.
+   * Returns empty if a leader's clock may have passed a deadline, and no empty block is due for it.
+   */
+  public Optional<BlockBuilder> startTrialBlock(LedgerState tip, List<SignedProposal> proposals) {
+    long wallTimeMs = context.replica.host().getWallTimeMs();
+    long timestampMs = wallTimeMs - Tuning.MAX_CLOCK_SKEW_MS;
+    boolean isEmptyBlockDue = timestampMs - tip.timestampMs() >= EMPTY_BLOCK_INTERVAL_MS;
+    for (SignedProposal signed : proposals) {
+      long deadlineMs = signed.proposal().deadlineMs();
+      if (!isEmptyBlockDue && deadlineMs < wallTimeMs + Tuning.MAX_CLOCK_SKEW_MS) {
+        return Optional.empty();
+      }
+      timestampMs = Math.min(timestampMs, deadlineMs);
+    }
+    return Optional.of(
+        context
+            .replica
+            .ledger()
+            .startBlock(
+                tip,
+                tip.view() + 1,
+                Math.max(0, context.selfIndex),
+                Math.max(tip.timestampMs(), timestampMs)));
   }
 
   private void clearStaged() {

@@ -76,6 +76,7 @@ final class RejoinLimiter {
   /** Only a commit charges the budget, so a record on its way to one excludes further ones. */
   private boolean isNodeRejoining(int nodeIndex) {
     return tree.getExecutedPath(tree.getTipState().blockHash()).stream()
+        .filter(pending -> !pending.block().hasParts())
         .flatMap(pending -> pending.block().getBody().rejoins().stream())
         .anyMatch(rejoin -> rejoin.nodeIndex() == nodeIndex);
   }

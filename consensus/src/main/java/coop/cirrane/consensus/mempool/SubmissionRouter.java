@@ -2,15 +2,17 @@ package coop.cirrane.consensus.mempool;
 
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.LeaderTargets;
-import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.pacing.Pacemaker;
+import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.BlockTree;
-import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.Rejoin;
+import coop.cirrane.core.epoch.RulesVersion;
+import coop.cirrane.core.range.Fence;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.ledger.LedgerState;
 import java.util.List;
@@ -20,64 +22,33 @@ import java.util.Optional;
 public final class SubmissionRouter {
 
   private final EpochContext context;
-  private final CertificateStore certificates;
   private final BlockTree tree;
   private final Pacemaker pacemaker;
   private final Mempool mempool;
   private final Outbox outbox;
-  private boolean hasUncoveredRejoin;
+  private boolean hasUncoveredRestart;
 
   public SubmissionRouter(
-      EpochContext context,
-      CertificateStore certificates,
-      BlockTree tree,
-      Pacemaker pacemaker,
-      Mempool mempool,
-      Outbox outbox) {
+      EpochContext context, BlockTree tree, Pacemaker pacemaker, Mempool mempool, Outbox outbox) {
     this.context = context;
-    this.certificates = certificates;
     this.tree = tree;
     this.pacemaker = pacemaker;
     this.mempool = mempool;
     this.outbox = outbox;
   }
 
-  public void onSubmission(int senderIndex, BlockBody items) {
-    if (isUpcomingLeader()) {
-      addRejoins(senderIndex, items.rejoins());
-      mempool.proposals.addProposals(senderIndex, items.proposals());
-      if (!items.withdrawals().isEmpty() || !items.evidence().isEmpty()) {
-        LedgerState tip = tree.getTipState();
-        mempool.addWithdrawals(senderIndex, items.withdrawals(), tip);
-        mempool.addEvidence(senderIndex, items.evidence(), tip);
-      }
-    }
-  }
-
-  private boolean isUpcomingLeader() {
-    return context.leadsWithin(certificates.getCurrentWindow(), Tuning.UPCOMING_WINDOW_COUNT);
-  }
-
-  private void addRejoins(int senderIndex, List<Rejoin> rejoins) {
-    for (Rejoin rejoin : rejoins) {
-      if (!mempool.rejoinLimiter.isObsolete(rejoin)) {
-        if (!rejoin.verify(context.replica.scheme(), context.epoch)) {
-          context.ignoreNode(senderIndex, "invalid signature on a rejoin record");
-          return;
-        }
-        mempool.addRejoin(rejoin);
-      }
-    }
-  }
-
-  /** A rejoined node signs again only in the next window, so the end of this one counts as work. */
+  /**
+   * A restarted node signs again only in the window after its fence or rejoin record, so the end of
+   * this one counts as work.
+   */
   public void onCommitted(Block block, Optional<Head> head) {
     mempool.proposals.onCommitted(block);
-    for (Rejoin rejoin : block.getBody().rejoins()) {
-      hasUncoveredRejoin |= mempool.rejoinLimiter.onCommitted(rejoin);
+    hasUncoveredRestart |= block.hasPart(BodyPart.Fences.class);
+    for (Rejoin rejoin : block.hasParts() ? List.<Rejoin>of() : block.getBody().rejoins()) {
+      hasUncoveredRestart |= mempool.rejoinLimiter.onCommitted(rejoin);
     }
-    if (hasUncoveredRejoin && head.isPresent()) {
-      hasUncoveredRejoin = false;
+    if (hasUncoveredRestart && head.isPresent()) {
+      hasUncoveredRestart = false;
       pacemaker.requestWindowEnd(Views.getWindow(head.get().header().view()));
     }
   }
@@ -90,10 +61,32 @@ public final class SubmissionRouter {
     return tree.getTipState();
   }
 
-  void submitToLeaders(long sentWindow, BlockBody items) {
+  void submitToLeaders(long sentWindow, Inputs inputs, List<Rejoin> rejoins) {
+    long epochNumber = context.getEpochNumber();
     context.send(
         context.getTargets().streamLeadersAfter(sentWindow, context.schedule),
-        new Message.Submission(context.getEpochNumber(), items));
+        context.epoch.rulesVersion() >= RulesVersion.FOURTH
+            ? new Message.InputSubmission(epochNumber, inputs)
+            : new Message.Submission(epochNumber, createLegacyBody(inputs, rejoins)));
+  }
+
+  /** Returns the form in which inputs travel under rules versions 1 to 3. */
+  public static BlockBody createLegacyBody(Inputs inputs, List<Rejoin> rejoins) {
+    return new BlockBody(
+        0, inputs.proposals(), List.of(), inputs.withdrawals(), inputs.evidence(), rejoins);
+  }
+
+  /**
+   * Submits this node's fence, in place of an earlier one, until the chain holds it or another. A
+   * recovering node may not know the leader, so it escalates a repeated fence at once.
+   */
+  public void submitFence(Fence fence, boolean isRepeated) {
+    outbox.addFence(fence);
+    if (isRepeated) {
+      context.send(
+          context.schedule.streamNodesByWeight(),
+          new Message.InputEscalation(context.getEpochNumber(), Inputs.ofFence(fence)));
+    }
   }
 
   /** A recovering node may not know the leader, so it escalates a repeated record at once. */

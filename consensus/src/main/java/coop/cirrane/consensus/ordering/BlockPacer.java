@@ -1,6 +1,5 @@
 package coop.cirrane.consensus.ordering;
 
-import coop.cirrane.consensus.ballot.BallotPool;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
@@ -10,6 +9,7 @@ import coop.cirrane.core.vote.Views;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 
 /**
  * Spaces a leader's blocks. They follow at the block interval while notarizations keep up. Late
@@ -21,7 +21,7 @@ final class BlockPacer {
 
   private final EpochContext context;
   private final CertificateStore certificates;
-  private final BallotPool ballotPool;
+  private final LongSupplier getBatchIntervalMs;
 
   /** By view, when this node built the blocks that are not notarized yet. */
   private final NavigableMap<Long, Long> builtMsByView = new TreeMap<>();
@@ -42,8 +42,8 @@ final class BlockPacer {
   /** By how much this node's last blocks in this window were late, less what others made up. */
   private long lagMs;
 
-  BlockPacer(EpochContext context, CertificateStore certificates, BallotPool ballotPool) {
-    this.ballotPool = ballotPool;
+  BlockPacer(EpochContext context, CertificateStore certificates, LongSupplier getBatchIntervalMs) {
+    this.getBatchIntervalMs = getBatchIntervalMs;
     this.context = context;
     this.certificates = certificates;
   }
@@ -71,7 +71,7 @@ final class BlockPacer {
    * Late ballots, for which batches are spaced, fill the cores and gain little from a fast pace.
    */
   private long getSpacingMs(long unnotarizedCount) {
-    return Math.max(getOrderingSpacingMs(unnotarizedCount), ballotPool.getBatchIntervalMs() / 2);
+    return Math.max(getOrderingSpacingMs(unnotarizedCount), getBatchIntervalMs.getAsLong() / 2);
   }
 
   /** Each unnotarized block beyond the pipeline depth adds one interval. */

@@ -1,17 +1,11 @@
 package coop.cirrane.consensus.ordering;
 
-import coop.cirrane.consensus.ballot.BallotPool;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
-import coop.cirrane.consensus.host.Tuning;
-import coop.cirrane.consensus.mempool.Mempool;
-import coop.cirrane.consensus.mempool.ProposalPool;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
-import coop.cirrane.core.block.BlockBody;
-import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.ledger.LedgerState;
 import java.util.Arrays;
@@ -28,8 +22,7 @@ public final class EscalatedInput {
   private final CertificateStore certificates;
   private final BlockTree tree;
   private final Pacemaker pacemaker;
-  private final Mempool mempool;
-  private final BallotPool ballotPool;
+  private final InputPipeline pipeline;
 
   /** By sender, the time from which another of its inputs is worth a check. */
   private final long[] nextCheckMs;
@@ -38,7 +31,7 @@ public final class EscalatedInput {
   private final BitSet senders = new BitSet();
 
   private long sendersView = Views.BASE_VIEW;
-  private @Nullable BlockBody input;
+  private @Nullable Message input;
   private int inputSenderIndex;
   private long adoptedView;
   private long sentWindow = -1;
@@ -51,21 +44,14 @@ public final class EscalatedInput {
       CertificateStore certificates,
       BlockTree tree,
       Pacemaker pacemaker,
-      Mempool mempool,
-      BallotPool ballotPool) {
+      InputPipeline pipeline) {
     this.context = context;
     this.certificates = certificates;
     this.tree = tree;
     this.pacemaker = pacemaker;
-    this.mempool = mempool;
-    this.ballotPool = ballotPool;
+    this.pipeline = pipeline;
     nextCheckMs = new long[context.getNodeCount()];
     Arrays.fill(nextCheckMs, ReplicaContext.NEVER_MS);
-  }
-
-  /** Returns whether {@code body} is one input of a kind that an honest node escalates. */
-  public static boolean isEscalatable(BlockBody body) {
-    return body.countInputs() == 1 && body.ballots().isEmpty();
   }
 
   public boolean isPresent() {
@@ -91,8 +77,8 @@ public final class EscalatedInput {
             >= context.epoch.snapshot().totalWeight();
   }
 
-  /** Requires an escalatable input. While inputs are notarized, the clock runs without one. */
-  public void offerInput(int senderIndex, BlockBody offered) {
+  /** Requires an admitted escalation. While inputs are notarized, the clock runs without one. */
+  public void offerInput(int senderIndex, Message offered) {
     if (sendersView != certificates.getCurrentView()) {
       sendersView = certificates.getCurrentView();
       senders.clear();
@@ -108,7 +94,7 @@ public final class EscalatedInput {
     if (!needsBlock(senderIndex, offered)) {
       return;
     }
-    if (context.replica.ledger().verifyInputs(context.epoch, offered)) {
+    if (pipeline.verifyEscalation(offered)) {
       input = offered;
       inputSenderIndex = senderIndex;
       adoptedView = certificates.getCurrentView();
@@ -135,51 +121,18 @@ public final class EscalatedInput {
     servedMs = context.getNowMs();
   }
 
-  private void sendToLeader(BlockBody held) {
+  private void sendToLeader(Message held) {
     if (sentWindow != certificates.getCurrentWindow()) {
       sentWindow = certificates.getCurrentWindow();
       servedMs = context.getNowMs();
-      context.send(
-          context.schedule.getLeader(sentWindow),
-          new Message.Escalation(context.getEpochNumber(), held));
+      context.send(context.schedule.getLeader(sentWindow), held);
     }
   }
 
-  /**
-   * Returns whether an honest leader adds a block for {@code body}. It asks the leader's pools and
-   * offers the input to a block that is never built, so that their own rules apply. For a late
-   * proposal, the block is the one that makes its refusal final.
-   */
-  boolean needsBlock(int senderIndex, BlockBody body) {
+  /** Returns whether an honest leader adds a block for the input of {@code escalation}. */
+  boolean needsBlock(int senderIndex, Message escalation) {
     LedgerState tip = tree.getTipState();
-    if (tip.epoch().number() != context.getEpochNumber()
-        || !body.rejoins().stream().allMatch(mempool::isRejoinExpected)
-        || !body.lateBallots().stream()
-            .allMatch(record -> ballotPool.isLateRecordUseful(record, tip))
-        || !body.ballotSets().stream()
-            .allMatch(set -> ballotPool.isSetUseful(senderIndex, set, tip))) {
-      return false;
-    }
-    long wallTimeMs = context.replica.host().getWallTimeMs();
-    long timestampMs = wallTimeMs - Tuning.MAX_CLOCK_SKEW_MS;
-    boolean isEmptyBlockDue =
-        timestampMs - tip.timestampMs() >= ProposalPool.EMPTY_BLOCK_INTERVAL_MS;
-    for (SignedProposal signed : body.proposals()) {
-      long deadlineMs = signed.proposal().deadlineMs();
-      if (!isEmptyBlockDue && deadlineMs < wallTimeMs + Tuning.MAX_CLOCK_SKEW_MS) {
-        return false;
-      }
-      timestampMs = Math.min(timestampMs, deadlineMs);
-    }
-    return context
-            .replica
-            .ledger()
-            .startBlock(
-                tip,
-                tip.view() + 1,
-                Math.max(0, context.selfIndex),
-                Math.max(tip.timestampMs(), timestampMs))
-            .addInputs(body)
-        > 0;
+    return tip.epoch().number() == context.getEpochNumber()
+        && pipeline.needsBlock(senderIndex, escalation, tip);
   }
 }

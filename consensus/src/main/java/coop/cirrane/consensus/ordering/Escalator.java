@@ -1,16 +1,12 @@
 package coop.cirrane.consensus.ordering;
 
-import coop.cirrane.consensus.ballot.BallotCaster;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
-import coop.cirrane.consensus.mempool.Outbox;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.CertificateStore;
-import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.vote.Views;
-import java.util.stream.Stream;
 
 /**
  * Sends one overdue input to all nodes after a timeout without a notarized input. The leader of an
@@ -22,8 +18,7 @@ public final class Escalator {
   private final CertificateStore certificates;
   private final Pacemaker pacemaker;
   private final Voter voter;
-  private final Outbox outbox;
-  private final BallotCaster ballotCaster;
+  private final InputPipeline pipeline;
   private final EscalatedInput escalatedInput;
 
   /** A stall under load makes every node's inputs overdue, so the heaviest few go first. */
@@ -38,15 +33,13 @@ public final class Escalator {
       CertificateStore certificates,
       Pacemaker pacemaker,
       Voter voter,
-      Outbox outbox,
-      BallotCaster ballotCaster,
+      InputPipeline pipeline,
       EscalatedInput escalatedInput) {
     this.context = context;
     this.certificates = certificates;
     this.pacemaker = pacemaker;
     this.voter = voter;
-    this.outbox = outbox;
-    this.ballotCaster = ballotCaster;
+    this.pipeline = pipeline;
     this.escalatedInput = escalatedInput;
     goesFirst =
         context.getNodeCount() <= context.replica.config().directSendLimit()
@@ -73,22 +66,20 @@ public final class Escalator {
       return;
     }
     long sentBeforeMs = nowMs - context.replica.config().viewTimeoutMs();
-    Stream.concat(
-            ballotCaster.listOverdueInputs(sentBeforeMs, Integer.MAX_VALUE).stream(),
-            outbox.streamOverdueInputs(sentBeforeMs))
+    pipeline
+        .streamOverdueInputs(sentBeforeMs)
         .filter(this::needsBlock)
         .findFirst()
         .ifPresent(this::sendToAllNodes);
   }
 
   /** Inputs that no block can hold are tried again only after a pause. */
-  private boolean needsBlock(BlockBody input) {
+  private boolean needsBlock(Message input) {
     dueMs = context.getNowMs() + pacemaker.getTimeoutMs() / 2;
     return escalatedInput.needsBlock(context.selfIndex, input);
   }
 
-  private void sendToAllNodes(BlockBody input) {
-    Message message = new Message.Escalation(context.getEpochNumber(), input);
+  private void sendToAllNodes(Message message) {
     context.send(context.schedule.streamNodesByWeight(), message);
     sentMs = context.getNowMs();
     sentView = certificates.getCurrentView();

@@ -1,7 +1,5 @@
 package coop.cirrane.consensus.ordering;
 
-import coop.cirrane.consensus.ballot.BallotPool;
-import coop.cirrane.consensus.dissemination.BlockStreamer;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
@@ -21,7 +19,6 @@ import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
-import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
 import java.util.Optional;
@@ -41,8 +38,7 @@ public final class Proposer {
   private final BlockClock clock;
   private final BlockPacer pacer;
   private final Mempool mempool;
-  private final BallotPool ballotPool;
-  private final BlockStreamer streamer;
+  private final InputPipeline pipeline;
   private final Consumer<PendingBlock> onProposed;
 
   private @Nullable PendingBlock lastProposal;
@@ -63,9 +59,7 @@ public final class Proposer {
       Voter voter,
       Pacemaker pacemaker,
       BlockClock clock,
-      Mempool mempool,
-      BallotPool ballotPool,
-      BlockStreamer streamer,
+      InputPipeline pipeline,
       Consumer<PendingBlock> onProposed) {
     this.context = context;
     this.certificates = certificates;
@@ -73,10 +67,9 @@ public final class Proposer {
     this.voter = voter;
     this.pacemaker = pacemaker;
     this.clock = clock;
-    pacer = new BlockPacer(context, certificates, ballotPool);
-    this.mempool = mempool;
-    this.ballotPool = ballotPool;
-    this.streamer = streamer;
+    pacer = new BlockPacer(context, certificates, pipeline::getBatchIntervalMs);
+    mempool = pipeline.getMempool();
+    this.pipeline = pipeline;
     this.onProposed = onProposed;
   }
 
@@ -117,17 +110,31 @@ public final class Proposer {
         && !isSigning) {
       LedgerState tip = tree.getTipState();
       if (tip.epoch().number() == context.getEpochNumber()) {
-        stageInputs(tip, Views.getFirstView(window + 1));
+        prepareBlock(tip, Views.getFirstView(window + 1), context.getNowMs());
         scheduleWakeUp(Math.ceilDiv(pacer.getBlockIntervalMs(), 4));
       }
     }
   }
 
-  private void stageInputs(LedgerState parent, long view) {
-    streamer.startView(view);
-    if (isWokenUp && BlockBudget.allowsInputs(certificates)) {
-      mempool.proposals.stageProposals(parent);
-    }
+  private void prepareBlock(LedgerState parent, long view, long buildMs) {
+    pipeline.prepareBlock(parent, view, isWokenUp && allowsInputs(parent), isBatchDue(buildMs));
+  }
+
+  private boolean allowsInputs(LedgerState parent) {
+    return BlockBudget.allowsInputs(certificates)
+        && tree.countRetainedBytes(parent.blockHash()) < BlockBudget.MAX_PROPOSED_RETAINED_BYTES;
+  }
+
+  private long getBatchDueMs() {
+    return mempool.proposals.hasProposals()
+        ? lastBatchMs
+            + Math.max(context.replica.config().batchIntervalMs(), pipeline.getBatchIntervalMs())
+        : Long.MAX_VALUE;
+  }
+
+  /** Waiting for the next block would delay the batch by more than opening it now advances it. */
+  private boolean isBatchDue(long buildMs) {
+    return buildMs + pacer.getBlockIntervalMs() / 2 >= getBatchDueMs();
   }
 
   private void leadWindow(long window) {
@@ -185,10 +192,10 @@ public final class Proposer {
   }
 
   private void proposeIfDue(LedgerState parent, long parentView, long view, long unnotarizedCount) {
-    stageInputs(parent, view);
+    long allowedMs = pacer.getAllowedMs(unnotarizedCount);
+    prepareBlock(parent, view, Math.max(allowedMs, context.getNowMs()));
     long nowMs = context.getNowMs();
     long blockIntervalMs = pacer.getBlockIntervalMs();
-    long allowedMs = pacer.getAllowedMs(unnotarizedCount);
     if (nowMs < allowedMs) {
       // Inputs are sent ahead several times per interval.
       scheduleWakeUp(Math.clamp(blockIntervalMs / 4, 1, allowedMs - nowMs));
@@ -199,16 +206,11 @@ public final class Proposer {
         parent.hasQueuedWork()
             || parent.hasDueExpiry(timestampMs)
             || isEmptyBlockDue(parentView, view);
-    long batchDueMs =
-        mempool.proposals.hasProposals()
-            ? lastBatchMs
-                + Math.max(
-                    context.replica.config().batchIntervalMs(), ballotPool.getBatchIntervalMs())
-            : Long.MAX_VALUE;
+    long batchDueMs = getBatchDueMs();
     long workDueMs =
         isRequired || batchDueMs <= nowMs || mempool.hasOtherItems()
             ? ReplicaContext.NEVER_MS
-            : Math.min(batchDueMs, ballotPool.getDueMs(parent));
+            : Math.min(batchDueMs, pipeline.getDueMs(parent));
     if (nowMs < workDueMs) {
       pacer.onWait();
       if (workDueMs != Long.MAX_VALUE) {
@@ -221,29 +223,22 @@ public final class Proposer {
       scheduleWakeUp(0);
       return;
     }
-    // What has arrived travels while the block is built.
-    ballotPool.prepareSets();
-    streamer.flushInputs();
-    BlockBuilder builder =
-        context.replica.ledger().startBlock(parent, view, context.selfIndex, timestampMs);
+    InputPipeline.Draft draft = pipeline.startBlock(parent, view, timestampMs);
     boolean isTooSlow = pacer.updateLag(view, pacemaker.getPace().getUsualGapMs());
     boolean isTimeOver =
         isTooSlow
             || pacemaker.isLeaderTimeOver(
                 pacer.estimateSpacingMs(unnotarizedCount), pacer.getNotarizationWaitMs());
-    // The next leader lacks the ballots that were sent before the handoff began.
     boolean isLastBlock = isTimeOver || Views.isWindowStart(view + 1);
-    // Waiting for the next block would delay the batch by more than opening it now advances it.
-    boolean isBatchDue = nowMs + blockIntervalMs / 2 >= batchDueMs;
-    boolean hasContent =
-        BlockBudget.allowsInputs(certificates)
-            && takeInputs(builder, parent, timestampMs, nowMs, isLastBlock, isBatchDue);
+    boolean hasContent = allowsInputs(parent) && draft.takeInputs(isLastBlock, isBatchDue(nowMs));
     if (!hasContent && !isRequired) {
       pacer.onWait();
       scheduleWakeUp(Tuning.POLL_INTERVAL_MS); // The block may have refused what was due.
     } else {
-      streamer.flushInputs();
-      ExecutedBlock executed = builder.build();
+      ExecutedBlock executed = draft.buildBlock();
+      if (executed.block().header().batchSize() > 0) {
+        lastBatchMs = nowMs;
+      }
       pacer.onBlockBuilt(executed.block(), nowMs);
       sign(executed.block(), executed);
       // The nullification forms while the block is being notarized.
@@ -252,27 +247,6 @@ public final class Proposer {
             view + 1, isTooSlow ? "this node cannot keep the pace" : Pacemaker.HANDOVER_REASON);
       }
     }
-  }
-
-  /** Returns whether the inputs that {@code builder} has taken need a block. */
-  private boolean takeInputs(
-      BlockBuilder builder,
-      LedgerState parent,
-      long timestampMs,
-      long nowMs,
-      boolean isLastBlock,
-      boolean isBatchDue) {
-    boolean hasContent =
-        ballotPool.takeAggregates(builder, parent, isLastBlock ? Long.MAX_VALUE : nowMs);
-    hasContent |= mempool.takeOtherItems(builder, parent);
-    hasContent |= ballotPool.takeSets(builder, parent);
-    if (!builder.isBoundary()
-        && isBatchDue
-        && mempool.proposals.takeProposals(builder, parent, timestampMs)) {
-      hasContent = true;
-      lastBatchMs = nowMs;
-    }
-    return ballotPool.takeLateBallots(builder, parent) || hasContent;
   }
 
   /**

@@ -141,8 +141,7 @@ public final class Voter {
           && !pending.isInvalid()
           && VotingRules.isOpenForNotarize(pending.view(), certificates, votes)
           && hasPlausibleTime(pending.header())
-          && (BlockBudget.allowsInputs(certificates)
-              || pending.block().getBody().countInputs() == 0)) {
+          && (pending.header().hasEmptyBody() || allowsInputs(pending.header()))) {
         storeAndVerify(pending);
         if (VotingRules.mayNotarize(pending, tree, certificates, votes)) {
           signVote(
@@ -150,6 +149,11 @@ public final class Voter {
         }
       }
     }
+  }
+
+  private boolean allowsInputs(BlockHeader header) {
+    return BlockBudget.allowsInputs(certificates)
+        && tree.countRetainedBytes(header.parentHash()) < BlockBudget.MAX_RETAINED_BYTES;
   }
 
   /** Returns whether this node lately refused a block for its time, so its clock is suspect. */

@@ -5,11 +5,12 @@ import com.google.common.collect.Multimaps;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.range.RangeRecord;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 
 /** A record at a relay or a leader. Its sender answers for its Ed25519 signature. */
-final class ReceivedRecord {
+class ReceivedRecord {
   /** A signature in a list of this size costs a third of a single one. One forgery voids a list. */
   static final int VERIFICATION_CHUNK_SIZE = 128;
 
@@ -30,6 +31,10 @@ final class ReceivedRecord {
     return submitted.record();
   }
 
+  boolean isVerified() {
+    return isVerified;
+  }
+
   boolean isRelayed() {
     return senderIndex != signerIndex;
   }
@@ -41,9 +46,9 @@ final class ReceivedRecord {
   }
 
   /** Returns the valid records, checks each at most once, and ignores the senders of the others. */
-  static List<ReceivedRecord> selectValid(EpochContext context, List<ReceivedRecord> records) {
-    List<ReceivedRecord> unverified = records.stream().filter(each -> !each.isVerified).toList();
-    for (List<ReceivedRecord> chunk : Lists.partition(unverified, VERIFICATION_CHUNK_SIZE)) {
+  static <T extends ReceivedRecord> List<T> selectValid(EpochContext context, List<T> records) {
+    List<T> unverified = records.stream().filter(each -> !each.isVerified()).toList();
+    for (List<T> chunk : Lists.partition(unverified, VERIFICATION_CHUNK_SIZE)) {
       if (!verifyAll(context, chunk)) {
         Multimaps.index(chunk, each -> each.senderIndex)
             .asMap()
@@ -55,12 +60,13 @@ final class ReceivedRecord {
                 });
       }
     }
-    return records.stream().filter(each -> each.isVerified).toList();
+    return records.stream().filter(ReceivedRecord::isVerified).toList();
   }
 
-  private static boolean verifyAll(EpochContext context, Collection<ReceivedRecord> records) {
-    List<ReceivedRecord> checked =
-        records.stream().filter(each -> !context.isIgnored(each.senderIndex)).toList();
+  private static boolean verifyAll(
+      EpochContext context, Collection<? extends ReceivedRecord> records) {
+    List<ReceivedRecord> checked = new ArrayList<>(records);
+    checked.removeIf(each -> context.isIgnored(each.senderIndex));
     boolean isValid =
         RangeRecord.verifyAll(
             context.replica.scheme(),

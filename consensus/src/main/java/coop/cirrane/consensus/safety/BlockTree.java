@@ -12,6 +12,8 @@ import coop.cirrane.ledger.InvalidBlockException;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.LedgerLimits;
 import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.engine.BlockOutcome;
+import coop.cirrane.ledger.table.StateChange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -134,7 +136,11 @@ public final class BlockTree {
       if (pending.executed == null) {
         pending.exceedsExpiryLimit = true;
       } else {
-        pending.decisionByteCount = countDecisionBytes(pending.executed);
+        pending.retainedByteCount = countRetainedBytes(pending.executed);
+        pending.decisionByteCount =
+            pending.executed instanceof BlockOutcome
+                ? pending.retainedByteCount
+                : countDecisionBytes(pending.executed);
       }
     } catch (InvalidBlockException | DecodingException e) {
       markInvalid(pending, String.valueOf(e.getMessage()));
@@ -154,6 +160,23 @@ public final class BlockTree {
         .mapToLong(
             decided -> DECISION_OVERHEAD_BYTES + LedgerLimits.getByteCount(decided.proposal()))
         .sum();
+  }
+
+  /** Reads no proposal, since that of a cold page is on disk. The rows hold the passed values. */
+  static long countRetainedBytes(ExecutedBlock executed) {
+    if (!(executed instanceof BlockOutcome outcome)) {
+      return 0;
+    }
+    long byteCount = outcome.load() + (long) DECISION_OVERHEAD_BYTES * outcome.entries().size();
+    for (StateChange change : outcome.stateChanges()) {
+      byteCount += change instanceof StateChange.Put put ? put.value().length : 0;
+    }
+    return byteCount;
+  }
+
+  /** Returns the estimated memory of the effects of {@link #getExecutedPath}. */
+  public long countRetainedBytes(Digest blockHash) {
+    return getExecutedPath(blockHash).stream().mapToLong(held -> held.retainedByteCount).sum();
   }
 
   private void markInvalid(PendingBlock pending, String cause) {

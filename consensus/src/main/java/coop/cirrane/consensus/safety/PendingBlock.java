@@ -29,6 +29,9 @@ public final class PendingBlock {
   /** The estimated memory of its decisions; 0 for an own or a tail block. */
   long decisionByteCount;
 
+  /** From rules version 4 on, the estimated memory of all its effects; 0 for a tail block. */
+  long retainedByteCount;
+
   private PendingBlock(SignedBlock signed) {
     this.signed = signed;
   }
@@ -50,6 +53,7 @@ public final class PendingBlock {
     PendingBlock pending = new PendingBlock(signed);
     pending.executed = executed;
     pending.hasValidSignatures = true;
+    pending.retainedByteCount = BlockTree.countRetainedBytes(executed);
     return pending;
   }
 

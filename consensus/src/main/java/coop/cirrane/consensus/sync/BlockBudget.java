@@ -31,6 +31,15 @@ public final class BlockBudget {
 
   static final long MAX_UNEXECUTED_BYTES = 32 << 20;
 
+  /**
+   * While the ancestors of a block that are not final retain this much, a node votes for it only if
+   * it has no inputs. Small records can change large tallies, so no limit on bodies covers that.
+   */
+  public static final long MAX_RETAINED_BYTES = 96 << 20;
+
+  /** A leader stops sooner, since its voters may see a commit later than it does. */
+  public static final long MAX_PROPOSED_RETAINED_BYTES = MAX_RETAINED_BYTES / 2;
+
   /** The windows after the last finalization in which blocks may hold inputs. */
   private static final int MAX_UNFINALIZED_WINDOW_COUNT = 8;
 

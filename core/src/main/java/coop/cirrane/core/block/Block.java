@@ -10,6 +10,7 @@ import coop.cirrane.core.codec.Domain;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.proposal.SignedProposal;
 import java.lang.ref.SoftReference;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -167,6 +168,25 @@ public final class Block implements Encodable {
   /** Returns whether {@link #getParts} applies to the body, and {@link #getBody} does not. */
   public boolean hasParts() {
     return PartsBody.hasMarker(bodyBytes);
+  }
+
+  /** Returns the proposals in the body, under any rules version. */
+  public List<SignedProposal> listProposals() {
+    if (!hasParts()) {
+      return getBody().proposals();
+    }
+    List<SignedProposal> proposals = new ArrayList<>(header.batchSize());
+    for (BodyPart part : getParts()) {
+      if (part instanceof BodyPart.Proposals(List<SignedProposal> inputs)) {
+        proposals.addAll(inputs);
+      }
+    }
+    return proposals;
+  }
+
+  /** Returns whether the body has a part of the given kind. */
+  public boolean hasPart(Class<? extends BodyPart> kind) {
+    return hasParts() && getParts().stream().anyMatch(kind::isInstance);
   }
 
   private void keepBody(BlockBody decoded) {

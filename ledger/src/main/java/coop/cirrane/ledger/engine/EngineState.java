@@ -258,23 +258,42 @@ public final class EngineState implements LedgerState {
    * signers' tokens and its other inputs. Checks no signature, and can read cold tallies.
    */
   public Optional<RecordRefusal> checkRecord(RangeRecord record, long timestampMs) {
+    return assessRecord(record, timestampMs).refusal();
+  }
+
+  /** Like {@link #checkRecord}, with what a leader needs to schedule the record. */
+  public RecordAssessment assessRecord(RangeRecord record, long timestampMs) {
+    long blockTimeMs = Math.max(timestampMs, timestampMs());
     ResolvedRecord resolved =
-        new ResolvedRecord(
-            this, new PageEdits(pages, height() + 1, Math.max(timestampMs, timestampMs())), record);
+        new ResolvedRecord(this, new PageEdits(pages, height() + 1, blockTimeMs), record);
     if (resolved.findRefusal() != null) {
-      return Optional.of(resolved.findRefusal());
+      return resolved.createAssessment(resolved.findRefusal(), false, blockTimeMs);
     }
-    EvidenceLog evidenceLog = new EvidenceLog(this, overlay);
+    boolean isLate = false;
     for (int nodeIndex : resolved.nodeIndexes) {
-      if (resolved.findGain(nodeIndex) != PageEditor.Gain.NONE) {
-        return Optional.empty();
+      PageEditor.Gain gain = resolved.findGain(nodeIndex);
+      long number = gain == PageEditor.Gain.NONE ? resolved.findContradiction(nodeIndex) : -1;
+      if (gain == PageEditor.Gain.OPEN
+          || (number >= 0
+              && new EvidenceLog(this, overlay).isNewContradiction(nodeIndex, number))) {
+        return resolved.createAssessment(null, false, blockTimeMs);
       }
-      long number = resolved.findContradiction(nodeIndex);
-      if (number >= 0 && evidenceLog.isNewContradiction(nodeIndex, number)) {
-        return Optional.empty();
-      }
+      isLate |= gain == PageEditor.Gain.LATE;
     }
-    return Optional.of(RecordRefusal.NOTHING_NEW);
+    return resolved.createAssessment(
+        isLate ? null : RecordRefusal.NOTHING_NEW, isLate, blockTimeMs);
+  }
+
+  /**
+   * Returns whether an open proposal would pass or be rejected with further ballots: {@code
+   * yesWeight} for it, and {@code otherWeight} with the other choices.
+   */
+  public boolean isDecidable(long number, long yesWeight, long otherWeight) {
+    PageEditor page = new PageEdits(pages, height() + 1, timestampMs()).findContainingPage(number);
+    int position = page == null ? 0 : (int) (number - page.layout().firstNumber());
+    return page != null
+        && page.isOpen(position)
+        && PageDecider.isDecidable(epoch, page, position, yesWeight, otherWeight);
   }
 
   /** Returns how long after {@code timestampMs} the node has a token, or a value up to 0. */
@@ -319,6 +338,11 @@ public final class EngineState implements LedgerState {
   @Override
   public boolean isNewEvidence(Evidence evidence) {
     return new EvidenceLog(this, overlay).isNew(evidence);
+  }
+
+  /** Returns whether the evidence yields only conflicts, for which no node is blamed. */
+  public boolean isBlameless(Evidence evidence) {
+    return new EvidenceLog(this, overlay).isBlameless(evidence);
   }
 
   @Override

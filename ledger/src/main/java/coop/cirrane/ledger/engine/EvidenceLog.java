@@ -94,6 +94,10 @@ final class EvidenceLog {
     return listFindings(evidence).stream().anyMatch(this::isNew);
   }
 
+  boolean isBlameless(Evidence evidence) {
+    return listFindings(evidence).stream().allMatch(finding -> finding.excuse.isPresent());
+  }
+
   /** Returns false, and changes nothing, if the input yields no new entry or does not fit. */
   boolean addEvidence(Evidence evidence) {
     int byteCount = evidence.encode().length;

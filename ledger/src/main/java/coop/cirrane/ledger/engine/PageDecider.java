@@ -96,11 +96,7 @@ final class PageDecider {
       if (yesWeight < thresholds.minWeight && possibleWeight >= thresholds.maxWeight) {
         return null;
       }
-      long requiredWeight = getRequiredWeight(position);
-      if (yesWeight >= requiredWeight) {
-        return Outcome.PASSED;
-      }
-      return possibleWeight < requiredWeight ? Outcome.REJECTED : null;
+      return PageDecider.findOutcome(yesWeight, possibleWeight, getRequiredWeight(position));
     }
 
     private long getRequiredWeight(int position) {
@@ -110,12 +106,7 @@ final class PageDecider {
       }
       int index = terms.getTypeListIndex(position);
       if (requiredWeights[index] == 0) {
-        for (String type : terms.getTypeLists().get(index)) {
-          requiredWeights[index] =
-              Math.max(
-                  requiredWeights[index],
-                  thresholds.epoch.getRequiredWeight(thresholds.epoch.getType(type)));
-        }
+        requiredWeights[index] = computeRequiredWeight(thresholds.epoch, terms, position);
       }
       return requiredWeights[index];
     }
@@ -201,6 +192,36 @@ final class PageDecider {
       page.removeDecided(decided);
     }
     return position < 0;
+  }
+
+  /** See {@link EngineState#isDecidable}. */
+  static boolean isDecidable(
+      Epoch epoch, PageEditor page, int position, long yesWeight, long otherWeight) {
+    long possibleWeight =
+        epoch.snapshot().totalWeight()
+            - page.getWeight(position, Choice.NO)
+            - page.getWeight(position, Choice.ABSTAIN);
+    return findOutcome(
+            page.getWeight(position, Choice.YES) + yesWeight,
+            possibleWeight - otherWeight,
+            computeRequiredWeight(epoch, page.batch().getTerms(), position))
+        != null;
+  }
+
+  private static @Nullable Outcome findOutcome(
+      long yesWeight, long possibleWeight, long requiredWeight) {
+    if (yesWeight >= requiredWeight) {
+      return Outcome.PASSED;
+    }
+    return possibleWeight < requiredWeight ? Outcome.REJECTED : null;
+  }
+
+  private static long computeRequiredWeight(Epoch epoch, BatchTerms terms, int position) {
+    long weight = 0;
+    for (String type : terms.getTypeLists().get(terms.getTypeListIndex(position))) {
+      weight = Math.max(weight, epoch.getRequiredWeight(epoch.getType(type)));
+    }
+    return weight;
   }
 
   private Thresholds getThresholds(long epochNumber) {

@@ -11,6 +11,7 @@ import coop.cirrane.ledger.page.PageLayout;
 import coop.cirrane.ledger.voter.Voter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A record that can count in a block, with the pages that its words fall on. */
@@ -154,6 +155,15 @@ final class ResolvedRecord {
       byteCount += Math.ceilDiv(aggregate.signers().nodeCount(), Byte.SIZE);
     }
     return new RecordBudget.Use(byteCount, cost, pageLoad, coldPageLoad);
+  }
+
+  RecordAssessment createAssessment(
+      @Nullable RecordRefusal found, boolean isLate, long timestampMs) {
+    long deadlineMs = Long.MAX_VALUE;
+    for (Slice slice : slices) {
+      deadlineMs = Math.min(deadlineMs, slice.page.layout().findNextDeadlineMs(timestampMs));
+    }
+    return new RecordAssessment(Optional.ofNullable(found), isLate, deadlineMs, coldLoad);
   }
 
   int countTokens() {

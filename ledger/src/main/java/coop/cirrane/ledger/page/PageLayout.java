@@ -89,6 +89,13 @@ public final class PageLayout implements Encodable {
     return (int) (firstNumber % NUMBERS_PER_WORD) + position;
   }
 
+  /** Returns the first deadline that is not before {@code timeMs}, or {@link Long#MAX_VALUE}. */
+  public long findNextDeadlineMs(long timeMs) {
+    return timeMs <= firstDeadlineMs
+        ? firstDeadlineMs
+        : Arrays.stream(deadlinesMs).filter(each -> each >= timeMs).min().orElse(Long.MAX_VALUE);
+  }
+
   long computeLastDeadlineMs() {
     return Longs.max(deadlinesMs);
   }

@@ -1,0 +1,218 @@
+package coop.cirrane.consensus.records;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.core.range.RangeRecord;
+import coop.cirrane.ledger.engine.EngineState;
+import coop.cirrane.ledger.engine.RecordRefusal;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/** Moves a pool's records into one block, within limits that keep the block quick to spread. */
+public final class RecordSelection {
+  private static final int MAX_AGGREGATE_COUNT = 16;
+
+  /** So many aggregates of small records need only a few signers, since they save disk space. */
+  private static final int MAX_SMALL_AGGREGATE_COUNT = 6;
+
+  private static final int MIN_SMALL_GROUP_SIZE = 3;
+
+  /** A signer's records can all add the same ballot, and each would cost a verification. */
+  private static final int MAX_SINGLES_PER_SIGNER = 8;
+
+  /** The share of an anchor, and an Ed25519 attestation. */
+  private static final int FIXED_RECORD_BYTES = 112;
+
+  /** What the records of one class, late or not, may still use. */
+  private static final class Capacity {
+    int recordCount;
+    int byteCount;
+
+    Capacity(int recordCount, int byteCount) {
+      this.recordCount = recordCount;
+      this.byteCount = byteCount;
+    }
+
+    boolean isExhausted() {
+      return recordCount <= 0 || byteCount <= 0;
+    }
+  }
+
+  private final EpochContext context;
+  private final RecordPool pool;
+  private final EngineState parent;
+  private final Function<RangeRecord, Optional<RecordRefusal>> addRecord;
+  private final Capacity openCapacity = new Capacity(1_024, 384 << 10);
+  private final Capacity lateCapacity = new Capacity(768, 192 << 10);
+  private final Multiset<Integer> offeredSigners = HashMultiset.create();
+  private final List<PooledRecord> takenRecords = new ArrayList<>();
+
+  RecordSelection(
+      EpochContext context,
+      RecordPool pool,
+      EngineState parent,
+      Function<RangeRecord, Optional<RecordRefusal>> addRecord) {
+    this.context = context;
+    this.pool = pool;
+    this.parent = parent;
+    this.addRecord = addRecord;
+  }
+
+  /** Returns at least the bytes that a record with one signer takes in a part. */
+  public static int estimateByteCount(RangeRecord record) {
+    return FIXED_RECORD_BYTES + record.choices().byteCount();
+  }
+
+  public boolean isEmpty() {
+    return takenRecords.isEmpty();
+  }
+
+  /** Takes the records that gain nothing from waiting, because they can join no aggregate. */
+  public void takeSingles() {
+    takeSingles(pool.listRecords(pooled -> pool.isReady(pooled) && !pool.canAggregate(pooled)));
+  }
+
+  /** Takes all records but those that wait for equal ones. With {@code endsHolds}, none waits. */
+  public void takeRecords(boolean endsHolds) {
+    long nowMs = context.getNowMs();
+    // One signer that has restarted since its record was assessed would void an aggregate.
+    pool.table.removeRecords(pooled -> pooled.isAssessed && isFenced(pooled));
+    List<PooledRecord> singles = new ArrayList<>();
+    List<List<PooledRecord>> summedGroups = new ArrayList<>();
+    for (RecordGroup group : sortByPriority(pool.listGroups(parent), nowMs)) {
+      List<PooledRecord> members = new ArrayList<>();
+      group.getRecords().forEach(each -> (pool.canAggregate(each) ? members : singles).add(each));
+      if (!endsHolds && group.isHeld(nowMs)) {
+        continue;
+      }
+      int minSize = context.replica.config().minBallotGroupSize();
+      if (group.isSmall() && summedGroups.size() < MAX_SMALL_AGGREGATE_COUNT) {
+        minSize = Math.min(minSize, MIN_SMALL_GROUP_SIZE);
+      }
+      if (members.size() < minSize) {
+        singles.addAll(members);
+      } else if (summedGroups.size() < MAX_AGGREGATE_COUNT) {
+        summedGroups.add(members); // A further group waits, since its singles would cost more.
+      }
+    }
+    singles.addAll(takeAggregates(summedGroups));
+    takeSingles(singles);
+  }
+
+  private boolean isFenced(PooledRecord pooled) {
+    return parent.voters().getVoter(pooled.signerIndex).fenceHeight()
+        > pooled.getRecord().anchor().height();
+  }
+
+  private List<RecordGroup> sortByPriority(Collection<RecordGroup> groups, long nowMs) {
+    record Ranked(RecordGroup group, boolean isLate, long priority) {}
+    return groups.stream()
+        .map(
+            group ->
+                new Ranked(
+                    group,
+                    group.isLate(),
+                    group.getRecords().stream()
+                        .mapToLong(pooled -> pooled.computePriority(context, nowMs))
+                        .sum()))
+        .sorted(Comparator.comparing(Ranked::isLate).thenComparingLong(each -> -each.priority()))
+        .map(Ranked::group)
+        .toList();
+  }
+
+  /** Returns the records that no valid aggregate holds. */
+  private Set<PooledRecord> takeAggregates(List<List<PooledRecord>> groups) {
+    Set<PooledRecord> remainder = new LinkedHashSet<>();
+    groups.forEach(remainder::addAll);
+    for (Aggregator.Aggregate aggregate :
+        new Aggregator(context, pool::onInvalidBlsSignature).createAggregates(groups)) {
+      aggregate.members().forEach(remainder::remove);
+      offerRecord(aggregate.record(), aggregate.members());
+    }
+    return remainder;
+  }
+
+  private void takeSingles(List<PooledRecord> records) {
+    List<PooledRecord> chunk = new ArrayList<>();
+    for (PooledRecord pooled : pool.sortByPriority(records)) {
+      if (isOfferable(pooled)
+          && offeredSigners.count(pooled.signerIndex) < MAX_SINGLES_PER_SIGNER) {
+        offeredSigners.add(pooled.signerIndex);
+        chunk.add(pooled);
+      }
+      if (chunk.size() == ReceivedRecord.VERIFICATION_CHUNK_SIZE) {
+        offerSingles(chunk);
+      }
+    }
+    offerSingles(chunk);
+    removeCopies();
+  }
+
+  private void offerSingles(List<PooledRecord> chunk) {
+    for (PooledRecord pooled : ReceivedRecord.selectValid(context, chunk)) {
+      if (isOfferable(pooled)) {
+        offerRecord(pooled.getRecord(), List.of(pooled));
+      }
+    }
+    chunk.clear();
+  }
+
+  private boolean isOfferable(PooledRecord pooled) {
+    return !getCapacity(pooled).isExhausted()
+        && pool.isReady(pooled)
+        && pool.isWithinQuota(pooled.senderIndex, pooled.getRecord(), parent);
+  }
+
+  private Capacity getCapacity(PooledRecord pooled) {
+    return pooled.isLate ? lateCapacity : openCapacity;
+  }
+
+  private void offerRecord(RangeRecord record, List<PooledRecord> members) {
+    PooledRecord first = members.getFirst();
+    Capacity capacity = getCapacity(first);
+    RecordRefusal refusal = addRecord.apply(record).orElse(null);
+    switch (refusal) {
+      case null -> {
+        capacity.recordCount--;
+        capacity.byteCount -= estimateByteCount(record);
+        takenRecords.addAll(members);
+        members.forEach(pool.table::removeRecord);
+      }
+      case BLOCK_FULL -> capacity.recordCount = 0;
+      case NO_TOKEN -> members.forEach(pool::onTokenMissing);
+      case FUTURE_ANCHOR -> members.forEach(pooled -> pooled.isAssessed = false);
+      case UNKNOWN_SIGNER, FENCED, UNUSABLE_ANCHOR, NOTHING_NEW, TOO_LARGE -> {
+        pool.quota.chargeSender(first.senderIndex, first.costUs + WasteQuota.SIGNATURE_COST_US);
+        members.forEach(pool.table::removeRecord);
+      }
+    }
+  }
+
+  /** Drops the copies of the taken records that other senders have sent. */
+  private void removeCopies() {
+    Set<PooledRecord.Key> takenKeys = new HashSet<>();
+    takenRecords.forEach(pooled -> takenKeys.add(createSignerKey(pooled)));
+    pool.table.removeRecords(pooled -> takenKeys.contains(createSignerKey(pooled)));
+  }
+
+  private static PooledRecord.Key createSignerKey(PooledRecord pooled) {
+    return new PooledRecord.Key(pooled.key.messageHash(), pooled.signerIndex, pooled.signerIndex);
+  }
+
+  /** Returns the taken records to the pool, because their block will not be built. */
+  public void restoreRecords() {
+    for (PooledRecord pooled : takenRecords) {
+      pooled.isAssessed = false;
+      var _ = pool.table.addRecord(pooled);
+    }
+    takenRecords.clear();
+  }
+}
