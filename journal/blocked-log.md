@@ -11,5 +11,7 @@ for at most a second, after the service has closed. Other commands still write d
 
 **Test.** `LogQueueTest`, which timed out with the queue left out.
 
-**Cost.** A kill loses the queued lines. A node that fails while the pipe is full still waits to print its error before it exits.
-`BlockedStderrTest.knownIssueAFailedNodeExitsOnlyOnceStderrIsRead` shows that for a failed start.
+**The exit.** A failed node still printed its last error itself, and so never exited. `node` and `signer` now write through `TimeoutWriter`, which waits 2 s and then discards.
+`BlockedStderrTest.aFailedNodeExitsEvenIfStderrIsNotRead` failed without it.
+
+**Cost.** A kill loses the queued lines, and an exit with a full pipe loses the error. The JVM's own messages do not pass through either class.

@@ -6,6 +6,9 @@
 
 **Cause.** `HttpPoster` sends such a request again without reporting a failure, so the kept yes fills the omission in the next response.
 
-**Still open.** No fix has been tried. The response could say that an earlier attempt was sent.
+**Fix.** The response says that it follows a resend, and the dispatcher then discards the kept yes answers of that request. If the resend cannot connect, its
+failure no longer passes for a request that was never sent; that branch has no test.
 
-**Test.** `WebhookTest.knownIssueAKeptYesSurvivesTheCloseOfAReusedConnection`.
+**Cost.** After the harmless close of an idle connection, the webhook is asked again about the changes that it omits.
+
+**Test.** `WebhookTest.theCloseOfAReusedConnectionDiscardsAKeptYes`, which failed without the fix.

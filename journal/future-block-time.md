@@ -27,5 +27,9 @@ refilled. Its time now advances with blocks, `status` names the lead, and `--dea
 **Cost.** A correct forward step of all clocks pauses commits for a sixtieth of its size, or until a restart. That includes the
 correction of a ledger that has only ever had slow clocks. Speed was not measured. No format changes.
 
-**Limit.** On a ledger that is ahead, `status` still exits with 0, and `MemberSigner` needs a duration that includes the lead.
+**Answers on a ledger that is ahead.** `status` exited with 0, and scheduled values showed as in force early. Above a lead of 10 s, which the tolerated clock offsets cannot
+explain, `status` now exits with 1. A read gets 503 if the wall time and the ledger's time select different versions of its key. Answering by the wall time was not
+chosen, because policies and deadlines follow the ledger's time. The status field is absent without a lead, since earlier clients refuse unknown fields. `WrongClockTest` failed without the fix, and `LedgerLeadTest` covers the exit code.
+
+**Limit.** `MemberSigner` needs a duration that includes the lead.
 `ClockRuleTest.knownIssueTheLedgerTimeStaysAheadOfCorrectedClocks` shows the refusal of an ordinary deadline.

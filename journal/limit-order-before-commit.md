@@ -3,7 +3,7 @@
 **Found by** an independent model-run review of the promises.
 
 **`received` is no commit.** It is the answer of one node, which may be faulty or crash for good, so no storage on that node can make it binding.
-An honest node that restarts need not lose the proposal, though. A durable outbox would cost one sync per submission, and was not tried.
+An honest node that restarts [keeps the proposal](durable-submissions.md).
 
 **The order of two open proposals.** Nodes cannot observe which was submitted first, since delays can give every node the same arrivals for either order.
 They can observe the order of opening, and a rule could supersede a change whose key a later proposal has set. That was not tried:

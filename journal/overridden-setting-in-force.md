@@ -20,5 +20,8 @@ With two URLs, a false 404 makes such a value `unavailable`.
 **Bans and admissions.** That fix still called the ban of a readmitted node `in_force`, and the admission of a banned one. A ban is now in force only while
 the snapshot lacks its node, and an `add_node` or `update_node` only while it has it. `GovernanceCommandsTest.aBanAndAnAdmissionOverrideEachOther` shows both.
 
-**Not changed.** The rule compares states, so a value is in force again if a third decision restores its state.
-`end_ms` of an overridden version is null.
+**A state that returns.** Comparing states put an old ban in force again once its readmitted node was removed, and an old weight once a node was readmitted with it.
+A later `add_node` or `remove_node` under that ID now ends both for good. That needs only the later versions of one key. A scan of epoch transitions would cost more, and miss
+two changes within one epoch. By reading, a threshold cannot return, because other keys only raise it. `GovernedSettingsTest` failed without the fix.
+
+**Not changed.** `end_ms` of an overridden version is null.

@@ -6,6 +6,9 @@
 
 **Cause.** All members share a node's 4,096 held withdrawals.
 
-**Still open.** No fix has been tried. The refusal is explicit, and a client can repeat the withdrawal.
+**Fix.** A member may add a withdrawal only while it holds fewer than remain free, as in the API's shared limits. A fixed share of 4,096 by the member count would leave
+a few per member on a large ledger. A repeat of a held withdrawal is never refused.
 
-**Test.** `OutboxTest.knownIssueOneMembersWithdrawalsFillANode`.
+**Cost.** One member alone gets 2,048 slots.
+
+**Test.** `OutboxTest.oneMembersWithdrawalsLeaveCapacityForAnother`, which failed without the fix.
