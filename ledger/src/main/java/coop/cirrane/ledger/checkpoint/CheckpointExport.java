@@ -18,11 +18,18 @@ public final class CheckpointExport implements AutoCloseable {
   private final LedgerStore store;
   private final StateSnapshot snapshot;
   private final CheckpointOffer offer;
+  private final Optional<ComputedRows> computedRows;
 
   private CheckpointExport(LedgerStore store, StateSnapshot snapshot, CheckpointOffer offer) {
     this.store = store;
     this.snapshot = snapshot;
     this.offer = offer;
+    computedRows =
+        offer
+            .head()
+            .header()
+            .extension()
+            .map(fields -> new ComputedRows(snapshot, fields.headerCount()));
   }
 
   /** Returns empty if the store's last block has no head of its own. Callable from any thread. */
@@ -60,7 +67,10 @@ public final class CheckpointExport implements AutoCloseable {
   /** Returns a reader of this checkpoint's rows. */
   public Function<RowRequest, Optional<byte[]>> createReader() {
     StateTable table = StateTable.openActive(snapshot);
-    return request -> findRow(store, table, request);
+    return request ->
+        computedRows
+            .flatMap(rows -> rows.findRow(request.key()))
+            .or(() -> findRow(store, table, request));
   }
 
   /** Returns a reader of the rows of any checkpoint that the current state holds unchanged. */

@@ -27,6 +27,7 @@ import coop.cirrane.ledger.table.OpenedId;
 import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.ledger.table.StateKeys;
 import coop.cirrane.ledger.table.StateTable;
+import coop.cirrane.ledger.values.MapImport;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -123,11 +124,17 @@ public final class CheckpointImport {
         "the checkpoint is on another branch than the local head");
 
     store.writeState(
-        List.of(staging.createDeleteRange(StateKeys.forTip(), StateKeys.forCommittedStart())));
+        List.of(
+            staging.createDeleteRange(StateKeys.forTip(), StateKeys.forCommittedStart()),
+            MapImport.createDeletion(staging)));
     fetchLog(tip);
     deleteUnexpectedRows();
     fetchMissingRows();
-    fetchOpeningBlocks(header);
+    if (header.extension().isPresent()) {
+      new EngineImport(store, staging, source, header).fetchAll();
+    } else {
+      fetchOpeningBlocks(header);
+    }
     indexOpenedIds(header.timestampMs());
 
     List<StateChange> changes = new ArrayList<>(namespaces.activateStaging(header.height()));

@@ -58,7 +58,8 @@ final class BlockEffects {
       VoterEdits voters,
       NewProposals proposals,
       EvidenceLog evidenceLog,
-      RecordCounter counter) {
+      RecordCounter counter,
+      WorkLimits workLimits) {
     this.parent = parent;
     this.overlay = overlay;
     this.timestampMs = timestampMs;
@@ -79,7 +80,7 @@ final class BlockEffects {
             overlay, epoch, parent.values().edit(timestampMs), chain.conversionKey().isPresent());
     DecisionCursors cursors = DecisionCursors.load(parent.overlay, epoch.number());
     decider = new PageDecider(parent, overlay, cursors, writer, entries, timestampMs);
-    new TurnScheduler(parent, overlay, pages, decider, cursors, timestampMs).giveTurns();
+    new TurnScheduler(parent, overlay, pages, decider, cursors, timestampMs).giveTurns(workLimits);
     evidenceLog.getContents().forEach(entries::appendEntry);
 
     openedTerms =
@@ -179,9 +180,6 @@ final class BlockEffects {
     List<StateChange> changes =
         new Tip(block.header(), root).listChanges(table, parent.root, overlay, log.segment());
     changes.addAll(values.listChanges());
-    for (long removedHeight : pages.getRemovedHeights()) {
-      changes.add(table.createDelete(StateKeys.forImportedBlock(removedHeight)));
-    }
     return new BlockOutcome(
         block,
         epoch,

@@ -29,6 +29,7 @@ import java.util.function.Function;
 public final class BlockExecutor {
   private final EngineState parent;
   private final long timestampMs;
+  private final WorkLimits workLimits;
   private final Overlay overlay;
   private final PageEdits pages;
   private final VoterEdits voters;
@@ -38,7 +39,8 @@ public final class BlockExecutor {
   private final BodyBuilder body = new BodyBuilder();
   private boolean isFinished;
 
-  BlockExecutor(EngineState parent, long timestampMs) {
+  BlockExecutor(EngineState parent, long timestampMs, WorkLimits workLimits) {
+    this.workLimits = workLimits;
     this.parent = parent;
     this.timestampMs = timestampMs;
     long height = parent.height() + 1;
@@ -198,6 +200,6 @@ public final class BlockExecutor {
     checkState(!isFinished, "the block is already finished");
     isFinished = true;
     return new BlockEffects(
-        parent, overlay, timestampMs, pages, voters, proposals, evidenceLog, counter);
+        parent, overlay, timestampMs, pages, voters, proposals, evidenceLog, counter, workLimits);
   }
 }

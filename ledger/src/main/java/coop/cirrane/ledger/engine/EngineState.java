@@ -7,6 +7,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.merkle.MerkleNodeSource;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.core.range.RangeRecord;
@@ -127,6 +128,11 @@ public final class EngineState implements LedgerState {
     return header == null || needsConversion()
         ? 0
         : header.extension().orElseThrow().firstProposalNumber() + header.batchSize();
+  }
+
+  /** Returns the stored header log, which can prove each page of a finalized state. */
+  public MerkleNodeSource getHeaderLog() {
+    return new HeaderLogStore(context.store);
   }
 
   public Voters voters() {

@@ -28,8 +28,7 @@ import java.util.function.LongFunction;
  * Decides who is to blame for conflicting signatures, and collects one block's entries for them.
  */
 final class EvidenceLog {
-  private static final int MAX_INPUT_BYTES_PER_BLOCK = 128 << 10;
-  private static final byte[] NO_VALUE = {};
+  static final int MAX_INPUT_BYTES_PER_BLOCK = 128 << 10;
 
   /**
    * One signer of conflicting signatures.
@@ -244,7 +243,7 @@ final class EvidenceLog {
     evidenceList.add(evidence);
     for (Finding finding : findings) {
       overlay.insertRow(finding.createKey(), hash.toBytes());
-      finding.createBallotKey().ifPresent(key -> overlay.insertRow(key, NO_VALUE));
+      finding.createBallotKey().ifPresent(key -> overlay.insertRow(key, EngineKeys.createMarker()));
       if (finding.excuse.isEmpty()) {
         overlay.insertRow(StateKeys.forOffender(finding.nodeId), hash.toBytes());
         contents.add(new Entry.Offense(finding.nodeId, finding.epoch, finding.kind, hash));

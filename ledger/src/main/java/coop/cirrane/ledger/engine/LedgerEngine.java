@@ -2,6 +2,7 @@ package coop.cirrane.ledger.engine;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.primitives.Longs;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.BodyPart;
@@ -25,8 +26,14 @@ import coop.cirrane.ledger.state.Overlay;
 import coop.cirrane.ledger.state.StateContext;
 import coop.cirrane.ledger.state.StateRoot;
 import coop.cirrane.ledger.state.Tip;
+import coop.cirrane.ledger.table.EngineKeys;
+import coop.cirrane.ledger.table.MerkleNode;
+import coop.cirrane.ledger.table.StateChange;
+import coop.cirrane.ledger.table.StateKeys;
+import coop.cirrane.ledger.table.StateTable;
 import coop.cirrane.ledger.values.ValueStore;
 import coop.cirrane.ledger.voter.Voters;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -36,9 +43,13 @@ import java.util.Optional;
  */
 public final class LedgerEngine {
   private final StateContext context;
+  private final WorkLimits workLimits;
   private final ValueStore valueStore;
   private final OpenNumberIndex openIndex;
   private volatile EngineState finalizedState;
+
+  /** See {@link EngineKeys#IMPORT_HEIGHT}; otherwise 0. */
+  private long importHeight;
 
   /**
    * Loads the finalized state. Requires a genesis of rules version 4, or a store whose last block
@@ -49,10 +60,30 @@ public final class LedgerEngine {
   }
 
   public LedgerEngine(StateContext context) {
+    this(context, WorkLimits.RULES);
+  }
+
+  /** Other limits give another chain. Tests use small ones, so that backlogs are frequent. */
+  LedgerEngine(StateContext context, WorkLimits workLimits) {
+    this.workLimits = workLimits;
     this.context = context;
     valueStore = new ValueStore(context.table, context.limits);
     openIndex = new OpenNumberIndex(context);
     finalizedState = loadState();
+    byte[] importRow = context.table.getState(EngineKeys.IMPORT_HEIGHT.createKey());
+    importHeight = importRow == null ? 0 : Longs.fromByteArray(importRow);
+  }
+
+  /** Returns the writes that follow from the verified rows of a staged checkpoint. */
+  public static List<StateChange> listCheckpointChanges(StateTable staging, BlockHeader tipHeader) {
+    List<StateChange> changes = new ArrayList<>();
+    for (MerkleNode peak : ChainRow.load(staging, false).headerLog().getFrontier()) {
+      changes.add(HeaderLogStore.createPut(peak));
+    }
+    changes.add(
+        staging.createPut(
+            EngineKeys.IMPORT_HEIGHT.createKey(), Longs.toByteArray(tipHeader.height())));
+    return changes;
   }
 
   private EngineState loadState() {
@@ -108,7 +139,7 @@ public final class LedgerEngine {
     if (!parent.isSupported()) {
       throw new UnsupportedRulesException(parent.epoch().number(), parent.epoch().rulesVersion());
     }
-    return new BlockExecutor(checkCurrent(parent), timestampMs);
+    return new BlockExecutor(checkCurrent(parent), timestampMs, workLimits);
   }
 
   /**
@@ -198,9 +229,23 @@ public final class LedgerEngine {
             : !header.closesEpoch(),
         "head must finalize %s, and is required for a boundary block",
         outcome.block());
-    context.storeBlock.accept(
-        outcome.addStateChanges(openIndex.listChanges(outcome, finalizedState.needsConversion())),
-        head);
+    List<StateChange> changes = openIndex.listChanges(outcome, finalizedState.needsConversion());
+    outcome.headerLogNodes().forEach(node -> changes.add(HeaderLogStore.createPut(node)));
+    if (finalizedState.needsConversion()) {
+      // A checkpoint of an earlier version may have come with blocks.
+      importHeight = finalizedState.height();
+      changes.add(
+          context.table.createPut(
+              EngineKeys.IMPORT_HEIGHT.createKey(), Longs.toByteArray(importHeight)));
+    }
+    if (importHeight > 0 && state.getOldestReferencedHeight() > importHeight) {
+      changes.add(
+          context.table.createDeleteRange(
+              StateKeys.forImportedBlock(0), StateKeys.forImportedBlock(Long.MAX_VALUE)));
+      changes.add(context.table.createDelete(EngineKeys.IMPORT_HEIGHT.createKey()));
+      importHeight = 0;
+    }
+    context.storeBlock.accept(outcome.addStateChanges(changes), head);
     context.finalizedHeight = state.height();
     state.overlay.release(state.timestampMs());
     state.pages.commit(header);

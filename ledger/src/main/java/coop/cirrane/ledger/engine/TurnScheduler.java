@@ -14,14 +14,9 @@ import java.util.List;
 
 /**
  * Chooses the pages that get a turn in one block. Each source of turns has its own bound on work,
- * so a backlog in one delays no other. The bounds decide which blocks are valid.
+ * so a backlog in one delays no other.
  */
 final class TurnScheduler {
-  private static final int GOVERNANCE_WORK = 4_096;
-  private static final int QUEUE_WORK = 16_384;
-  private static final int EXPIRY_WORK = 8_192;
-  private static final int SWEEP_WORK = 4_096;
-
   private final EngineState parent;
   private final Overlay overlay;
   private final PageEdits pages;
@@ -44,16 +39,16 @@ final class TurnScheduler {
     this.timestampMs = timestampMs;
   }
 
-  void giveTurns() {
+  void giveTurns(WorkLimits limits) {
     List<PageEditor> changed = pages.listPagesForTurn();
     processQueue(
         GOVERNANCE_QUEUE,
         changed.stream().filter(page -> !page.getOpenPositions(true).isEmpty()).toList(),
-        new WorkBudget(GOVERNANCE_WORK));
-    processQueue(MAIN_QUEUE, changed, new WorkBudget(QUEUE_WORK));
-    processDeadlines(new WorkBudget(EXPIRY_WORK));
+        new WorkBudget(limits.governanceWork()));
+    processQueue(MAIN_QUEUE, changed, new WorkBudget(limits.queueWork()));
+    processDeadlines(new WorkBudget(limits.expiryWork()));
     if (cursors.isSweeping()) {
-      processSweep(new WorkBudget(SWEEP_WORK));
+      processSweep(new WorkBudget(limits.sweepWork()));
     }
   }
 

@@ -56,22 +56,14 @@ final class PageCache {
 
   /** Reads a page of the finalized state, without its tally. */
   Page loadPage(long lastNumber, boolean isHot) {
-    byte[] headerRow = context.table.getState(EngineKeys.PAGE_HEADER.createKey(lastNumber));
-    BlockHeader header;
-    long logIndex;
-    if (headerRow == null) {
-      header = requireNonNull(tipHeader);
-      logIndex = header.extension().orElseThrow().headerCount();
-    } else {
-      ByteReader reader = new ByteReader(headerRow);
-      header = BlockHeader.read(reader);
-      logIndex = reader.readLong();
-    }
+    StoredPages.Opening opening =
+        new StoredPages(context.table, requireNonNull(tipHeader)).readOpening(lastNumber);
+    BlockHeader header = opening.header();
     Page page =
         new Page(
             readRow(EngineKeys.PAGE_DEADLINES, lastNumber, PageLayout::read),
             new BatchContents(context, header, header.computeHash()),
-            logIndex,
+            opening.logIndex(),
             readRow(EngineKeys.PAGE_STATUS, lastNumber, PageStatus::read),
             null);
     putPage(page, isHot);

@@ -35,7 +35,6 @@ public final class PageEdits {
   public static final long RETENTION_MS = 10_000;
 
   private static final int MAX_REMOVALS_PER_BLOCK = 256;
-  private static final byte[] NO_VALUE = {};
 
   private final PageTable parent;
   private final long height;
@@ -48,7 +47,6 @@ public final class PageEdits {
   private long[] lastNumbers = new long[16];
   private final NavigableMap<Long, Page> nextPages = new TreeMap<>();
   private final Set<Long> removedPages = new HashSet<>();
-  private final List<Long> removedHeights = new ArrayList<>();
   private @Nullable NewPage newPage;
   private @Nullable HotPages nextHotPages;
 
@@ -154,8 +152,8 @@ public final class PageEdits {
     long lastNumber = layout.lastNumber();
     overlay.insertRow(EngineKeys.PAGE_STATUS.createKey(lastNumber), status.encode());
     overlay.insertRow(EngineKeys.PAGE_DEADLINES.createKey(lastNumber), layout.encode());
-    overlay.insertRow(EngineKeys.OPEN_PAGE.createKey(lastNumber), NO_VALUE);
-    overlay.insertRow(createExpiryKey(layout, open), NO_VALUE);
+    overlay.insertRow(EngineKeys.OPEN_PAGE.createKey(lastNumber), EngineKeys.createMarker());
+    overlay.insertRow(createExpiryKey(layout, open), EngineKeys.createMarker());
     usage.updateBatch(terms, new BitSet(), open);
     return status;
   }
@@ -222,7 +220,7 @@ public final class PageEdits {
     byte[] key = createExpiryKey(layout, open);
     if (!Arrays.equals(key, previousKey)) {
       overlay.deleteRow(previousKey);
-      overlay.insertRow(key, NO_VALUE);
+      overlay.insertRow(key, EngineKeys.createMarker());
     }
   }
 
@@ -245,7 +243,6 @@ public final class PageEdits {
       overlay.deleteRow(StateKeys.forCarriedProposals(openingHeight));
       nextPages.remove(lastNumber);
       removedPages.add(lastNumber);
-      removedHeights.add(openingHeight);
     }
     return keys.size() < MAX_REMOVALS_PER_BLOCK
         ? timestampMs
@@ -273,11 +270,6 @@ public final class PageEdits {
     if (row != null) {
       overlay.insertRow(EngineKeys.PAGE_TALLY.createKey(page.layout.lastNumber()), row);
     }
-  }
-
-  /** Returns the heights of the blocks that opened the removed pages. */
-  public List<Long> getRemovedHeights() {
-    return removedHeights;
   }
 
   /** Returns the pages after {@code block}. Requires {@link #writeRows}. */

@@ -33,6 +33,9 @@ public final class PageTable {
   private final PageCache cache;
   private final OpenUsage usage;
 
+  /** No page ends below this number. It spares a scan the deleted rows of removed pages. */
+  private long floorNumber;
+
   /** Null if the block is final. */
   private @Nullable Layer layer;
 
@@ -78,6 +81,7 @@ public final class PageTable {
       Overlay childOverlay, Epoch nextEpoch, HotPages nextHot, OpenUsage nextUsage, Layer changes) {
     PageTable child = new PageTable(context, childOverlay, nextEpoch, nextHot, cache, nextUsage);
     child.layer = changes;
+    child.floorNumber = floorNumber;
     return child;
   }
 
@@ -113,7 +117,7 @@ public final class PageTable {
     return Lists.transform(
         EngineKeys.listKeys(
             overlay,
-            EngineKeys.OPEN_PAGE.createKey(fromNumber),
+            EngineKeys.OPEN_PAGE.createKey(Math.max(fromNumber, floorNumber)),
             EngineKeys.OPEN_PAGE.createKey(toNumber),
             maxCount),
         key -> EngineKeys.readNumber(key, 0));
@@ -125,20 +129,21 @@ public final class PageTable {
   }
 
   @Nullable Page findVersion(long number) {
-    Page page = findInMemory(number);
+    Page page = findInMemory(Math.max(number, floorNumber));
     if (page != null) {
       return page;
     }
     List<byte[]> keys =
         EngineKeys.listKeys(
             overlay,
-            EngineKeys.PAGE_STATUS.createKey(number),
+            EngineKeys.PAGE_STATUS.createKey(Math.max(number, floorNumber)),
             EngineKeys.PAGE_STATUS.createKey(Long.MAX_VALUE),
             1);
     if (keys.isEmpty()) {
       return null;
     }
     long lastNumber = EngineKeys.readNumber(keys.getFirst(), 0);
+    floorNumber = number <= floorNumber ? lastNumber : floorNumber;
     page = findInMemory(lastNumber);
     return page != null ? page : cache.loadPage(lastNumber, false);
   }

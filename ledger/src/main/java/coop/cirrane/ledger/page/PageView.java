@@ -12,7 +12,11 @@ import java.util.BitSet;
 public interface PageView {
   PageLayout layout();
 
-  /** Returns the proposals, for any thread and beyond the lifetime of this view. */
+  /**
+   * Returns the proposals, for any thread and beyond the lifetime of this view. A checkpoint omits
+   * the block of a page without open proposals, of which only the header is then readable until the
+   * backfill.
+   */
   BatchContents batch();
 
   /** Returns the index of the opening header in the header log. */

@@ -12,6 +12,12 @@ import java.util.List;
 public enum EngineKeys {
   /** Not hashed: the number of an old open proposal, by its ID. */
   OPEN_NUMBER(0x09),
+  /** Not hashed: the height of the checkpoint, while the state holds blocks that came with it. */
+  IMPORT_HEIGHT(0x0b),
+  /** Not stored: a checkpoint's answer to a request for a chunk of the map of values. */
+  MAP_CHUNK(0x0c),
+  /** Not stored: a checkpoint's path of a leaf of the header log. */
+  HEADER_PATH(0x0d),
   /** The header log, and the progress of the removal of earlier rules versions' rows. */
   CHAIN(0x20),
   PAGE_STATUS(0x21),
@@ -56,6 +62,15 @@ public enum EngineKeys {
 
   public byte[] createKey(byte[] suffix) {
     return ByteBuffer.allocate(1 + suffix.length).put(prefix).put(suffix).array();
+  }
+
+  /** Returns the value of a row that only has to exist. To a peer, an empty one means absent. */
+  public static byte[] createMarker() {
+    return new byte[] {1};
+  }
+
+  public boolean isPrefixOf(byte[] key) {
+    return key.length > 0 && key[0] == prefix;
   }
 
   public static long readNumber(byte[] key, int index) {

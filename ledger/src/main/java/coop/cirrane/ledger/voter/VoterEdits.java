@@ -16,8 +16,6 @@ import java.util.TreeMap;
 public final class VoterEdits {
   public static final int MAX_FENCES_PER_BLOCK = 256;
 
-  private static final byte[] NO_VALUE = {};
-
   private final Voters parent;
   private final long height;
   private final long timestampMs;
@@ -102,7 +100,7 @@ public final class VoterEdits {
     int voterNumber = snapshot.getVoterNumber(nodeIndex);
     voters[nodeIndex] = voter;
     overlay.insertRow(createKey(voterNumber), voter.encode());
-    overlay.insertRow(EngineKeys.FENCE.createKey(voterNumber, height), NO_VALUE);
+    overlay.insertRow(EngineKeys.FENCE.createKey(voterNumber, height), EngineKeys.createMarker());
   }
 
   private static byte[] createKey(int voterNumber) {

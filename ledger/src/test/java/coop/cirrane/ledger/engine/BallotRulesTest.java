@@ -34,6 +34,7 @@ import coop.cirrane.ledger.table.StateTable;
 import coop.cirrane.ledger.voter.Voters;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** Which records a block holds, and what they decide. Five nodes have a weight of 20 each. */
@@ -90,6 +91,65 @@ class BallotRulesTest {
             decisions, decided -> decided.decision().count().orElseThrow().previousIndexes()));
     assertEquals(
         2, chain.getState().findValue(ProposalType.DISPATCH_RULE, "key").orElseThrow().version());
+  }
+
+  @Test
+  void aStaleExpectedVersionSupersedes() {
+    long number =
+        chain.openProposals(
+            chain
+                .network()
+                .createProposal(
+                    TestNetwork.getMemberId(0),
+                    ProposalType.DISPATCH_RULE,
+                    "key",
+                    "1",
+                    chain.getTimeMs(),
+                    1));
+
+    assertEquals(
+        List.of(Outcome.SUPERSEDED), listOutcomes(chain.vote(number, "y", 0, 1, 2, 3).decisions()));
+    assertEquals(Optional.empty(), chain.getState().findValue(ProposalType.DISPATCH_RULE, "key"));
+  }
+
+  @Test
+  void anAnchorBindsBothItsHeightAndItsHash() {
+    long number = openPlain(60_000);
+    RangeChoices choices = EngineChain.parseChoices(number, "y");
+    Anchor opening = chain.findAnchor(number);
+    chain.commitEmptyBlock();
+    chain.commitFences(1);
+    Anchor fence = chain.findAnchor(number, 1);
+    chain.commitEmptyBlock();
+
+    for (int nodeIndex = 0; nodeIndex < 2; nodeIndex++) {
+      Anchor valid = nodeIndex == 0 ? opening : fence;
+      for (Anchor altered :
+          List.of(
+              new Anchor(valid.height() + 1, valid.hash()),
+              new Anchor(valid.height(), chain.getState().blockHash()))) {
+        assertRefusal(RecordRefusal.UNUSABLE_ANCHOR, chain.signRecord(altered, choices, nodeIndex));
+      }
+      RangeRecord record = chain.signRecord(valid, choices, nodeIndex);
+      assertEquals(Optional.empty(), chain.getState().checkRecord(record, chain.getTimeMs()));
+      chain.commitRecords(record);
+      assertEquals(
+          Optional.of(RecordRefusal.NOTHING_NEW),
+          chain.getState().checkRecord(record, chain.getTimeMs()));
+    }
+  }
+
+  @Test
+  void aRetryOfAnOverdueOpenProposalIsADuplicate() {
+    SignedProposal proposal = chain.createPlainProposal(10);
+    chain.openProposals(proposal);
+    chain.advanceTime(11);
+    Supplier<Optional<Rejection.Code>> check =
+        () -> chain.getState().checkProposal(proposal, chain.getTimeMs()).map(Rejection::code);
+
+    assertEquals(Optional.of(Rejection.Code.DUPLICATE), check.get());
+    chain.commitEmptyBlock();
+    assertEquals(Optional.of(Rejection.Code.DEADLINE_PASSED), check.get());
   }
 
   @Test

@@ -1,7 +1,6 @@
 package coop.cirrane.ledger.engine;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.google.common.collect.Lists;
@@ -41,7 +40,7 @@ import coop.cirrane.ledger.InvalidBlockException;
 import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
-import coop.cirrane.ledger.table.MerkleNode;
+import coop.cirrane.ledger.state.StateContext;
 import coop.cirrane.ledger.voter.Voter;
 import coop.cirrane.ledger.voter.VoterEdits;
 import java.util.ArrayList;
@@ -61,12 +60,12 @@ import java.util.stream.IntStream;
 public final class EngineChain {
   private final TestNetwork network;
   private final InMemoryLedgerStore store;
+  private final WorkLimits workLimits;
 
   /** The ID from which {@link TestNetwork} derives a key, if that is not its node's ID. */
   private final Map<Object, String> keyIds = new HashMap<>();
 
   private final List<BlockOutcome> outcomes = new ArrayList<>();
-  private final Map<List<Long>, Digest> headerLogNodes = new HashMap<>();
   private LedgerEngine engine;
   private final LedgerEngine follower;
   private long timeMs;
@@ -74,6 +73,11 @@ public final class EngineChain {
 
   /** Continues the chain in {@code store}, which may be empty. */
   public EngineChain(TestNetwork network, InMemoryLedgerStore store) {
+    this(network, store, WorkLimits.RULES);
+  }
+
+  EngineChain(TestNetwork network, InMemoryLedgerStore store, WorkLimits workLimits) {
+    this.workLimits = workLimits;
     this.network = network;
     this.store = store;
     engine = createEngine(store);
@@ -94,7 +98,9 @@ public final class EngineChain {
   }
 
   private LedgerEngine createEngine(InMemoryLedgerStore target) {
-    return new LedgerEngine(network.genesis(), network.scheme(), target);
+    return new LedgerEngine(
+        new StateContext(network.genesis(), network.scheme(), target, RulesVersion.FOURTH),
+        workLimits);
   }
 
   public TestNetwork network() {
@@ -127,7 +133,7 @@ public final class EngineChain {
   }
 
   public MerkleNodeSource getHeaderLog() {
-    return (level, index) -> requireNonNull(headerLogNodes.get(List.of((long) level, index)));
+    return getState().getHeaderLog();
   }
 
   public BlockHeader getHeader(long height) {
@@ -172,9 +178,6 @@ public final class EngineChain {
     }
     engine.commit(outcome, head);
     outcomes.add(outcome);
-    for (MerkleNode node : outcome.headerLogNodes()) {
-      headerLogNodes.put(List.of((long) node.level(), node.index()), node.hash());
-    }
     return outcome;
   }
 

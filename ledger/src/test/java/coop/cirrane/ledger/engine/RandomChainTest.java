@@ -23,6 +23,8 @@ import coop.cirrane.ledger.MemoryLimits;
 import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.page.PageEdits;
 import coop.cirrane.ledger.page.PageView;
+import coop.cirrane.ledger.table.EngineKeys;
+import coop.cirrane.ledger.table.StateTable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -51,15 +53,28 @@ class RandomChainTest {
   private EngineChain chain;
   private ReferenceRules reference;
   private int keyCount;
+  private int backlogCount;
 
   @ParameterizedTest(name = "seed={0}")
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
-  void matchesTheReference(long seed) {
+  @ValueSource(longs = {1, 2, 3, 4})
+  void decidesEachProposalAtOnce(long seed) {
+    runChain(seed, WorkLimits.RULES);
+    assertEquals(0, backlogCount);
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {5, 6, 7, 8, 9, 10})
+  void aBacklogChangesAndLosesNoOutcome(long seed) {
+    runChain(seed, new WorkLimits(17, 60, 40, 40));
+    assertTrue(backlogCount > 50, "blocks with a backlog: " + backlogCount);
+  }
+
+  private void runChain(long seed, WorkLimits workLimits) {
     random = new Random(seed);
     TestNetwork network =
         TestNetwork.createModelled(random.ints(seed % 4 == 0 ? 40 : 7, 10, 20).toArray())
             .withRulesVersion(RulesVersion.FOURTH);
-    chain = new EngineChain(network, new InMemoryLedgerStore(TINY_LIMITS));
+    chain = new EngineChain(network, new InMemoryLedgerStore(TINY_LIMITS), workLimits);
     reference = new ReferenceRules(chain.getState().epoch());
     Set<Object> seen = new HashSet<>();
     for (int count = 0; count < 700; count++) {
@@ -70,7 +85,7 @@ class RandomChainTest {
       if (random.nextInt(5) == 0) {
         executeAbandonedBlocks();
       }
-      for (Entry entry : commitRandomBlock().entries()) {
+      for (Entry entry : commitRandomBlock(count % 100 < 75 ? random.nextInt(12) : 0).entries()) {
         seen.add(
             entry.content() instanceof Entry.Decision decision
                 ? decision.outcome()
@@ -80,6 +95,21 @@ class RandomChainTest {
         assertEqualState();
       }
     }
+    chain.advanceTime(100_000);
+    while (chain.getState().findPage(0).isPresent() || chain.getState().hasQueuedWork()) {
+      chain.advanceTime(1);
+      commitRandomBlock(0);
+      assertTrue(chain.getState().height() < 2_000, "the pages do not leave the state");
+    }
+    StateTable table = StateTable.openActive(chain.store());
+    assertEquals(
+        List.of(),
+        EngineKeys.listKeys(
+            table, EngineKeys.PAGE_STATUS.createKey(), EngineKeys.HOT_PAGES.createKey(), 1));
+    assertEquals(
+        List.of(),
+        EngineKeys.listKeys(
+            table, EngineKeys.DECISION_QUEUE.createKey(0), EngineKeys.VOTER.createKey(), 1));
     assertTrue(
         seen.containsAll(
             List.of(
@@ -104,13 +134,13 @@ class RandomChainTest {
     }
   }
 
-  private BlockOutcome commitRandomBlock() {
+  private BlockOutcome commitRandomBlock(int inputCount) {
     List<String> offenders = new ArrayList<>();
     long timeMs = chain.getTimeMs();
     BlockOutcome outcome =
         chain.commitBlock(
             block -> {
-              for (int count = random.nextInt(12); count > 0; count--) {
+              for (int count = inputCount; count > 0; count--) {
                 addRandomInput(block, timeMs, offenders);
               }
             });
@@ -127,7 +157,18 @@ class RandomChainTest {
                   List.of(decision.yesWeight(), decision.noWeight(), decision.abstainWeight()),
                   decision.ballotsHash())));
     }
-    assertEquals(reference.decideProposals(timeMs), actual);
+    Map<Long, ReferenceRules.Result> decidable = reference.listDecidable(timeMs);
+    actual.forEach(
+        (number, result) -> {
+          assertEquals(decidable.remove(number), result);
+          reference.items.get(number.intValue()).isDecided = true;
+        });
+    if (!decidable.isEmpty()) {
+      backlogCount++;
+      assertTrue(
+          outcome.state().hasQueuedWork() || outcome.state().hasDueExpiry(timeMs),
+          "no turn will decide " + decidable);
+    }
     assertEquals(
         offenders,
         outcome.entries().stream()

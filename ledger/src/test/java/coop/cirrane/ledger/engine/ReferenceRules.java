@@ -24,8 +24,8 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * The ballot rules with one map per proposal, and without pages, caches, sums or laziness. It
- * decides everything at once, so it matches the engine while no bound on work is reached.
+ * The ballot rules with one map per proposal, and without pages, caches, sums or laziness. It has
+ * no bounds on work.
  */
 final class ReferenceRules {
   /** The outcome passed also stands for superseded. */
@@ -95,8 +95,8 @@ final class ReferenceRules {
     return isValid;
   }
 
-  /** Returns the outcomes of a block whose inputs have been added, by number. */
-  Map<Long, Result> decideProposals(long timeMs) {
+  /** Returns what a turn would decide in a block whose inputs have been added, by number. */
+  Map<Long, Result> listDecidable(long timeMs) {
     Map<Long, Result> results = new TreeMap<>();
     for (int number = 0; number < items.size(); number++) {
       Item item = items.get(number);
@@ -127,7 +127,6 @@ final class ReferenceRules {
         outcome = Outcome.EXPIRED;
       }
       if (outcome != null) {
-        item.isDecided = true;
         results.put(
             (long) number,
             new Result(
