@@ -45,7 +45,10 @@ One append and its syncs on ext4, as p50 / p99 in ms. Each run has 1,200 appends
 | Block of 1 kB | 0.45 / 0.84, 0.56 / 1.22, 0.48 / 1.45 | 0.18 / 0.72, 0.16 / 0.71, 0.19 / 0.86 |
 | Block of 147 kB | 0.56 / 1.22, 0.67 / 1.29, 0.59 / 4.42 | 0.28 / 0.61, 0.29 / 0.81, 0.30 / 0.89 |
 
-An append occupies at least 8 KiB until its log is replaced or pruned. It writes no more than before, when a page and an 8 KiB copy were written.
+An append occupies at least 8 KiB until its log is replaced or pruned. With the zeros that extend a file it writes 16 KiB, where a page and its copy took 12 KiB.
+
+The first version overlooked how often the claims are synced. On four nodes at 65 blocks a second, a node's claims reached 163 MB, against 3.6 MB with `12e01976`.
+A claim file is now rewritten when it exceeds 8 MiB plus four times its chunks. Fewer syncs were rejected, since a claim that waits in memory is lost in a kill.
 
 ## The segments stay unpadded
 

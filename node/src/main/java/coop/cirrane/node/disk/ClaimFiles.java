@@ -1,6 +1,7 @@
 package coop.cirrane.node.disk;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import coop.cirrane.consensus.host.ClaimChunk;
 import coop.cirrane.core.codec.Encodable;
 import java.io.IOException;
@@ -18,6 +19,12 @@ import org.jspecify.annotations.Nullable;
  * AppendLog} of chunks, which start with their format version. One thread owns an instance.
  */
 public final class ClaimFiles implements AutoCloseable {
+  /**
+   * A busy node syncs a few hundred bytes over 100 times a second, so padding would be 97% of a
+   * generation. A file is rewritten once it exceeds this, plus four times its chunks.
+   */
+  private static final int MAX_PADDING_BYTES = 8 << 20;
+
   private final Path previousFile;
   private final ChunkFile current;
   private final ChunkFile pending;
@@ -27,17 +34,22 @@ public final class ClaimFiles implements AutoCloseable {
   /** A log, and the chunks of its next append. */
   private static final class ChunkFile implements AutoCloseable {
     final Path path;
-    final List<Encodable> unsyncedChunks = new ArrayList<>();
+    final List<byte[]> unsyncedChunks = new ArrayList<>();
     AppendLog log;
+
+    /** The size of the file without the padding of its appends. */
+    long compactByteCount;
 
     ChunkFile(Path path) throws IOException {
       this.path = path;
-      if (Files.notExists(path)) {
-        log = AppendLog.create(path, List.of());
-        return;
-      }
+      log = Files.notExists(path) ? AppendLog.create(path, List.of()) : rewriteFile(path);
+      compactByteCount = log.getByteCount();
+    }
+
+    private static AppendLog rewriteFile(Path path) throws IOException {
       try (AppendLogReader stored = new AppendLogReader(path)) {
-        log = AppendLog.create(path, Iterables.transform(stored.asIterable(), AppendLog::toRecord));
+        return AppendLog.create(
+            path, Iterables.transform(stored.asIterable(), AppendLog::toRecord));
       }
     }
 
@@ -45,12 +57,20 @@ public final class ClaimFiles implements AutoCloseable {
       unsyncedChunks.clear();
       log.close();
       log = AppendLog.create(path, chunks);
+      compactByteCount = log.getByteCount();
     }
 
     void sync() throws IOException {
-      if (!unsyncedChunks.isEmpty()) {
-        log.append(unsyncedChunks);
-        unsyncedChunks.clear();
+      if (unsyncedChunks.isEmpty()) {
+        return;
+      }
+      log.append(Lists.transform(unsyncedChunks, AppendLog::toRecord));
+      compactByteCount += unsyncedChunks.stream().mapToLong(chunk -> chunk.length).sum();
+      unsyncedChunks.clear();
+      if (log.getByteCount() > MAX_PADDING_BYTES + 4 * compactByteCount) {
+        log.close();
+        log = rewriteFile(path);
+        compactByteCount = log.getByteCount();
       }
     }
 
@@ -110,7 +130,7 @@ public final class ClaimFiles implements AutoCloseable {
       current.replaceChunks(List.of());
     }
     ChunkFile target = chunk.target() == ClaimChunk.Target.PENDING ? pending : current;
-    target.unsyncedChunks.add(AppendLog.toRecord(chunk.bytes()));
+    target.unsyncedChunks.add(chunk.bytes());
   }
 
   /** Makes the held claims durable first, since they include some that were pending. */

@@ -1,6 +1,7 @@
 package coop.cirrane.node.disk;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Streams;
 import coop.cirrane.consensus.host.ClaimChunk;
@@ -8,9 +9,11 @@ import coop.cirrane.consensus.host.ClaimChunk.Target;
 import coop.cirrane.node.storage.TestFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +59,19 @@ class ClaimFilesTest {
       files.append(new ClaimChunk(Target.PENDING, new byte[] {4}));
     }
     assertEquals(List.of(2, 3, 4), loadNumbers());
+  }
+
+  @Test
+  void thePaddingOfManySmallSyncsIsBounded() throws IOException {
+    List<Integer> numbers = IntStream.range(0, 1_500).map(index -> index % 100).boxed().toList();
+    try (ClaimFiles files = new ClaimFiles(directory)) {
+      for (int number : numbers) {
+        files.append(new ClaimChunk(Target.CURRENT_GENERATION, createChunk(number, 100)));
+        files.sync();
+        assertTrue(Files.size(directory.resolve("current.log")) < 10 << 20);
+      }
+    }
+    assertEquals(numbers, loadNumbers());
   }
 
   @Test
