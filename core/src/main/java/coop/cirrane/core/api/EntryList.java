@@ -5,6 +5,7 @@ import static coop.cirrane.core.receipt.VerificationException.check;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.merkle.MerkleProofs;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.crypto.SignatureScheme;
@@ -32,6 +33,10 @@ public record EntryList(
       checkDetails(item);
       Entry entry = item.entry();
       check(
+          header.extension().isPresent() || !needsExtension(item),
+          "entry %s needs a head of rules version 4 or later",
+          entry.index());
+      check(
           item.inclusionPath() == null
               ? next != null && next.previousHash().equals(entry.computeHash())
               : MerkleProofs.verifyInclusion(
@@ -48,6 +53,17 @@ public record EntryList(
     List<SignedProposal> proposals =
         entries.stream().map(ProvenEntry::proposal).filter(Objects::nonNull).toList();
     check(SignedProposal.verifyAll(scheme, ledgerId, proposals), "a member signature is invalid");
+  }
+
+  private static boolean needsExtension(ProvenEntry item) {
+    return switch (item.entry().content()) {
+      case Entry.Decision decision -> decision.count().isPresent();
+      case Entry.Offense _ ->
+          item.evidence() instanceof Evidence.OfRecords
+              || item.evidence() instanceof Evidence.OfContradiction;
+      case Entry.Conflict _ -> true;
+      case Entry.EpochChange _ -> false;
+    };
   }
 
   private static void checkDetails(ProvenEntry item) {

@@ -100,6 +100,10 @@ public record NodeInfo(
         tlsKeyHash);
   }
 
+  public boolean hasSigningKeysOf(NodeInfo other) {
+    return blsKey.equals(other.blsKey) && ed25519Key.equals(other.ed25519Key);
+  }
+
   /** Throws {@link IllegalArgumentException} unless both signing keys are usable. */
   public void verifyKeys(SignatureScheme scheme) {
     checkArgument(

@@ -22,6 +22,9 @@ public final class RulesVersion {
   /** The highest version that this software's nodes run. New ledgers start with it. */
   public static final int LATEST = THIRD;
 
+  /** The highest version whose proofs this software verifies. */
+  public static final int LATEST_VERIFIED = FOURTH;
+
   /** The highest version that a snapshot can name. */
   public static final int MAX = 127;
 

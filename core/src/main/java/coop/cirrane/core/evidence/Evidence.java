@@ -10,6 +10,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Domain;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.range.Anchor;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.crypto.SignatureScheme;
@@ -109,6 +110,8 @@ public sealed interface Evidence extends Encodable {
 
     public boolean verify(SignatureScheme scheme, Epoch offenseEpoch) {
       return offenseEpoch.number() == epoch
+          && (offenseEpoch.rulesVersion() < RulesVersion.FOURTH
+              || kind() != OffenseKind.CONFLICTING_BALLOTS)
           && first.verify(scheme, offenseEpoch)
           && second.verify(scheme, offenseEpoch);
     }

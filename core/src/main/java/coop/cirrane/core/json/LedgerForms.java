@@ -26,9 +26,11 @@ import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.core.receipt.ConflictProof;
 import coop.cirrane.core.receipt.ConsistencyProof;
 import coop.cirrane.core.receipt.EpochChain;
 import coop.cirrane.core.receipt.EvidenceProof;
+import coop.cirrane.core.receipt.RangeReceipt;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.values.ValueProof;
 import coop.cirrane.crypto.BlsPublicKey;
@@ -47,6 +49,8 @@ final class LedgerForms {
       ImmutableSet.of(
           ProofTree.class,
           Receipt.class,
+          RangeReceipt.class,
+          ConflictProof.class,
           EvidenceProof.class,
           EpochChain.class,
           ConsistencyProof.class,
@@ -159,6 +163,18 @@ final class LedgerForms {
         "chain",
         ReceiptForms::writeEpochChain,
         ReceiptForms::readEpochChain);
+    addObjectForm(
+        module,
+        RangeReceipt.class,
+        "receipt",
+        RangeProofForms::writeReceipt,
+        RangeProofForms::readReceipt);
+    addObjectForm(
+        module,
+        ConflictProof.class,
+        "proof",
+        RangeProofForms::writeConflictProof,
+        RangeProofForms::readConflictProof);
     addObjectForm(module, SignedClaim.class, "claim", VoteForms::writeClaim, VoteForms::readClaim);
     addObjectForm(module, ValueProof.class, "proof", ValueForms::writeProof, ValueForms::readProof);
     return module;

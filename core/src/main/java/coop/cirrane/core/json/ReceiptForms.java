@@ -150,7 +150,7 @@ final class ReceiptForms {
         readTransitions(in));
   }
 
-  private static List<EpochTransition> readTransitions(FieldReader in) {
+  static List<EpochTransition> readTransitions(FieldReader in) {
     return in.getObjects(
         "transitions", ReceiptBundle.MAX_TRANSITION_COUNT, EpochForms::readTransition);
   }

@@ -160,12 +160,12 @@ final class VoteForms {
   static BallotProof readBallotProof(FieldReader in) {
     return in.has("first_position")
         ? readLeaf(in)
-        : new BallotRecord(readChoices(in), readAttestation(in));
+        : new BallotRecord(readChoices(in, "choices"), readAttestation(in));
   }
 
   private static LeafProof readLeaf(FieldReader in) {
     int firstPosition = (int) in.getInteger("first_position", 0, Limits.MAX_BATCH_SIZE - 1);
-    ChoiceVector range = readChoices(in);
+    ChoiceVector range = readChoices(in, "choices");
     checkArgument(
         range.size() > 0
             && range.get(0) != Choice.BLANK
@@ -208,12 +208,13 @@ final class VoteForms {
         single.signature());
   }
 
-  private static ChoiceVector readChoices(FieldReader in) {
-    String text = in.getText("choices");
+  static ChoiceVector readChoices(FieldReader in, String name) {
+    String text = in.getText(name);
     checkArgument(
         text.length() <= Limits.MAX_BATCH_SIZE
             && text.chars().allMatch(choice -> CHOICE_CHARACTERS.indexOf(choice) >= 0),
-        "choices must be at most %s of the characters \"%s\"",
+        "%s must be at most %s of the characters \"%s\"",
+        name,
         Limits.MAX_BATCH_SIZE,
         CHOICE_CHARACTERS);
     Choice[] choices = Choice.values();

@@ -38,6 +38,32 @@ public interface MerkleNodeSource {
     return List.copyOf(path.reversed());
   }
 
+  /**
+   * Returns the hashes that {@link PartialMerkleTree} needs for the leaves at the ascending {@code
+   * indexes}. For one leaf they are its path.
+   */
+  default List<Digest> proveInclusion(long[] indexes, long size) {
+    checkArgument(
+        PartialMerkleTree.areValidIndexes(indexes, size), "indexes must ascend in [0, %s)", size);
+    List<Digest> hashes = new ArrayList<>();
+    long[] known = indexes.clone();
+    int knownCount = known.length;
+    for (int level = 0; (size - 1) >> level > 0; level++) {
+      int parentCount = 0;
+      for (int offset = 0; offset < knownCount; offset++) {
+        long sibling = known[offset] ^ 1;
+        if (offset + 1 < knownCount && known[offset + 1] == sibling) {
+          offset++;
+        } else if (sibling << level < size) {
+          hashes.add(computeRangeRoot(sibling << level, Math.min(size, (sibling + 1) << level)));
+        }
+        known[parentCount++] = sibling >> 1;
+      }
+      knownCount = parentCount;
+    }
+    return hashes;
+  }
+
   /** Returns the proof that the tree of {@code oldSize} leaves is a prefix of the newer tree. */
   default List<Digest> proveConsistency(long oldSize, long newSize) {
     checkArgument(

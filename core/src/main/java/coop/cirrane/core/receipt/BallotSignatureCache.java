@@ -1,90 +1,43 @@
 package coop.cirrane.core.receipt;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.base.Suppliers;
-import com.google.common.util.concurrent.Futures;
 import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.SetLeaf;
-import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Domain;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.EpochId;
-import coop.cirrane.core.receipt.FingerprintSet.Fingerprint;
 import coop.cirrane.crypto.SignatureScheme;
-import java.security.SecureRandom;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
-import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
-import java.util.stream.StreamSupport;
 
 /**
- * Remembers valid ballot signatures. The leaves of one set share a check. Threads that verify the
- * same ballots share the work: each runs the checks that no thread has started, and then waits for
- * the others.
+ * Verifies sheets and leaves through a {@link SignatureCache}. The leaves of a set share a check.
  */
 final class BallotSignatureCache {
-  /**
-   * 100 s of the sets of 600 nodes at their highest rate, in at most 32 MB. A receipt whose sets
-   * are forgotten costs 500 checks, and thousands of old ones are due when paused nodes return.
-   */
-  private static final int MIN_REMEMBERED_COUNT = 1 << 19;
-
-  /** So many checks take over a millisecond, and use the common pool too. */
-  private static final int MIN_PARALLEL_COUNT = 32;
-
   private final SignatureScheme scheme;
-  private final FingerprintSet validChecks = new FingerprintSet(MIN_REMEMBERED_COUNT);
-  private final Map<Fingerprint, FutureTask<Boolean>> sharedChecks = new ConcurrentHashMap<>();
+  private final SignatureCache signatures;
 
-  /** Secret, so that nobody can search for two checks with one fingerprint. */
-  private final Supplier<byte[]> salt = Suppliers.memoize(BallotSignatureCache::createSalt);
-
-  BallotSignatureCache(SignatureScheme scheme) {
+  BallotSignatureCache(SignatureScheme scheme, SignatureCache signatures) {
     this.scheme = scheme;
-  }
-
-  private static byte[] createSalt() {
-    byte[] bytes = new byte[Digest.LENGTH];
-    new SecureRandom().nextBytes(bytes);
-    return bytes;
+    this.signatures = signatures;
   }
 
   boolean verifyAll(Epoch epoch, Digest openingHash, List<BallotProof> proofs) {
     EpochId epochId = epoch.id();
     // The ID of the epoch names the signers' keys.
-    Digest epochKey = epochId.startMessage(Domain.BALLOT_SET).writeFixed(salt.get()).toDigest();
-    ByteWriter buffer = new ByteWriter();
-    Map<Fingerprint, FutureTask<Boolean>> checks = new LinkedHashMap<>();
+    Digest epochKey = epochId.startMessage(Domain.BALLOT_SET).toDigest();
     List<BallotProof> unmarkedProofs =
         proofs.stream()
             .filter(
                 proof -> !(proof instanceof SetLeaf leaf && leaf.isVerified(epochId, openingHash)))
             .toList();
-    try {
-      for (BallotProof proof : unmarkedProofs) {
-        proof.writeSignedContent(openingHash, buffer.clear().write(epochKey));
-        Digest hash = buffer.write(proof.attestation()).toDigest();
-        Fingerprint fingerprint = new Fingerprint(hash.word0(), hash.word1());
-        if (!validChecks.contains(fingerprint)) {
-          checks.put(
-              fingerprint,
-              sharedChecks.computeIfAbsent(
-                  fingerprint,
-                  _ -> createCheck(fingerprint, () -> proof.verify(scheme, epoch, openingHash))));
-        }
-      }
-      if (!runChecks(List.copyOf(checks.values()))) {
-        return false;
-      }
-    } finally {
-      checks.forEach(sharedChecks::remove);
+    if (!signatures.verifyAll(
+        unmarkedProofs,
+        (proof, writer) -> {
+          proof.writeSignedContent(openingHash, writer.write(epochKey));
+          writer.write(proof.attestation());
+        },
+        proof -> proof.verify(scheme, epoch, openingHash))) {
+      return false;
     }
     for (BallotProof proof : unmarkedProofs) {
       if (proof instanceof SetLeaf leaf) {
@@ -92,34 +45,5 @@ final class BallotSignatureCache {
       }
     }
     return true;
-  }
-
-  private FutureTask<Boolean> createCheck(Fingerprint fingerprint, BooleanSupplier check) {
-    return new FutureTask<>(
-        () -> {
-          if (validChecks.contains(fingerprint)) {
-            return true;
-          }
-          boolean isValid = check.getAsBoolean();
-          if (isValid) {
-            validChecks.add(fingerprint);
-          }
-          return isValid;
-        });
-  }
-
-  /** Stops at the first failure. */
-  private static boolean runChecks(List<FutureTask<Boolean>> checks) {
-    return StreamSupport.stream(checks.spliterator(), checks.size() >= MIN_PARALLEL_COUNT)
-            .allMatch(
-                check -> {
-                  check.run(); // It returns at once if another thread has started the check.
-                  return !check.isDone() || awaitResult(check);
-                })
-        && checks.stream().allMatch(BallotSignatureCache::awaitResult);
-  }
-
-  private static boolean awaitResult(Future<Boolean> task) {
-    return requireNonNull(Futures.getUnchecked(task));
   }
 }

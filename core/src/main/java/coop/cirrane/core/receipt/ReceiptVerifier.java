@@ -19,6 +19,7 @@ import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.NodeInfo;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.merkle.MerkleHashes;
@@ -46,6 +47,7 @@ public final class ReceiptVerifier {
   private final Genesis genesis;
   private final EpochChainVerifier epochChain;
   private final BallotSignatureCache ballotSignatures;
+  private final RangeVerifier rangeVerifier;
   private final Map<Digest, SharedBallots> sharedBallots =
       CacheBuilder.newBuilder().weakValues().<Digest, SharedBallots>build().asMap();
 
@@ -63,7 +65,9 @@ public final class ReceiptVerifier {
     this.scheme = scheme;
     genesis = trustedEpoch.genesis();
     epochChain = new EpochChainVerifier(scheme, trustedEpoch);
-    ballotSignatures = new BallotSignatureCache(scheme);
+    SignatureCache signatures = new SignatureCache();
+    ballotSignatures = new BallotSignatureCache(scheme, signatures);
+    rangeVerifier = new RangeVerifier(scheme, genesis.ledgerId(), epochChain, signatures);
   }
 
   public Genesis genesis() {
@@ -116,13 +120,15 @@ public final class ReceiptVerifier {
 
   /**
    * Checks {@code evidence}, given the transitions from a known epoch, and returns the offenders.
-   * Throws {@link IllegalArgumentException}, which is no verdict, for {@link Evidence.OfChoices}.
+   * Throws {@link IllegalArgumentException}, which is no verdict, unless it is {@link
+   * Evidence.OfClaims}.
    */
   public List<NodeInfo> verifyEvidence(Evidence evidence, List<EpochTransition> transitions) {
     requireTrusted(evidence.epoch(), "the evidence");
     if (!(evidence instanceof Evidence.OfClaims claims)) {
       throw new IllegalArgumentException(
-          "a rejoin can excuse these two choices, so only their offense entry is a proof; save it with `evidence export`");
+          (evidence instanceof Evidence.OfChoices ? "a rejoin" : "a fence")
+              + " can excuse these two choices, so only their offense entry is a proof; save it with `evidence export`");
     }
     Epoch epoch = epochChain.followTransitions(transitions, evidence.epoch(), _ -> {});
     check(
@@ -139,6 +145,22 @@ public final class ReceiptVerifier {
         "entry %s is not a decision",
         receipt.entry().index());
     return verify(receipt.toBundle()).getFirst();
+  }
+
+  @CanIgnoreReturnValue
+  public VerifiedRangeReceipt verify(RangeReceipt receipt) {
+    return verify(receipt.toBundle()).getFirst();
+  }
+
+  /** Returns the receipts in the order of the bundle. One invalid receipt refuses all of them. */
+  @CanIgnoreReturnValue
+  public List<VerifiedRangeReceipt> verify(RangeBundle bundle) {
+    return rangeVerifier.verifyBundle(bundle);
+  }
+
+  /** Checks an offense entry or a conflict entry, with the signatures behind it. */
+  public void verify(ConflictProof proof) {
+    proof.verify(scheme, epochChain);
   }
 
   /**
@@ -166,6 +188,7 @@ public final class ReceiptVerifier {
       Epoch epoch = epochs.computeIfAbsent(late.epoch(), epochChain::getEpoch);
       check(
           late.epoch() >= verified.entry().epoch()
+              && epoch.rulesVersion() < RulesVersion.FOURTH
               && (!epoch.isVersion1() || late.ballot() instanceof BallotRecord)
               && late.verify(
                   scheme, epoch, verified.decision(), receipt.openingHeader().batchSize()),
@@ -240,6 +263,11 @@ public final class ReceiptVerifier {
     BlockHeader opening = group.openingHeader();
     Digest openingHash = opening.computeHash();
     Snapshot snapshot = epoch.snapshot();
+    check(
+        epoch.rulesVersion() < RulesVersion.FOURTH
+            && opening.extension().isEmpty()
+            && group.items().stream().allMatch(item -> item.decision().count().isEmpty()),
+        "a receipt of rules version 4 must have range records");
     check(
         opening.epoch() == epoch.number()
             ? opening.snapshotHash().equals(snapshot.hash())
@@ -320,57 +348,15 @@ public final class ReceiptVerifier {
   }
 
   /** Checks that the weights justify the outcome, and returns the required weight. */
-  private long checkOutcome(ReceiptBundle.Item item, Epoch epoch) {
+  private static long checkOutcome(ReceiptBundle.Item item, Epoch epoch) {
     Proposal proposal = item.proposal().proposal();
-    Entry.Decision decision = item.decision();
-    checkChanges(proposal, decision, epoch);
-    long requiredWeight = epoch.getRequiredWeight(proposal);
     check(
         epoch.isVersion1()
-            || decision.outcome() == Outcome.EXPIRED
+            || item.decision().outcome() == Outcome.EXPIRED
             || item.entry().timestampMs() <= proposal.deadlineMs(),
         "timestamp_ms %s is after deadline_ms %s, so the outcome must be expired",
         item.entry().timestampMs(),
         proposal.deadlineMs());
-    switch (decision.outcome()) {
-      case PASSED, SUPERSEDED ->
-          check(
-              decision.yesWeight() >= requiredWeight,
-              "yes_weight %s is below the required weight %s",
-              decision.yesWeight(),
-              requiredWeight);
-      case REJECTED ->
-          check(
-              epoch.snapshot().totalWeight() - decision.noWeight() - decision.abstainWeight()
-                  < requiredWeight,
-              "no_weight %s and abstain_weight %s leave the required weight %s reachable",
-              decision.noWeight(),
-              decision.abstainWeight(),
-              requiredWeight);
-      case EXPIRED ->
-          check(
-              item.entry().timestampMs() > proposal.deadlineMs(),
-              "timestamp_ms %s is not after deadline_ms %s",
-              item.entry().timestampMs(),
-              proposal.deadlineMs());
-      case WITHDRAWN -> {}
-    }
-    return requiredWeight;
-  }
-
-  private static void checkChanges(Proposal proposal, Entry.Decision decision, Epoch epoch) {
-    check(
-        !proposal.isExtended() || !epoch.isVersion1(),
-        "epoch %s has rules version 1, which has no extended proposal",
-        epoch.number());
-    for (String type : proposal.types()) {
-      check(epoch.findType(type).isPresent(), "epoch %s has no type %s", epoch.number(), type);
-    }
-    int expectedCount = decision.outcome() == Outcome.PASSED ? proposal.changeCount() - 1 : 0;
-    check(
-        decision.furtherKeyVersions().size() == expectedCount,
-        "further_key_versions must have %s elements, got %s",
-        expectedCount,
-        decision.furtherKeyVersions().size());
+    return OutcomeRules.checkWeights(proposal, item.entry(), epoch);
   }
 }

@@ -3,14 +3,12 @@ package coop.cirrane.core.receipt;
 import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.Head;
-import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
-import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.SignedProposal;
 
-/** An authentic outcome, as {@link ReceiptVerifier} returns it. */
-public final class VerifiedReceipt {
+/** An authentic outcome of rules versions 1 to 3, as {@link ReceiptVerifier} returns it. */
+public final class VerifiedReceipt implements VerifiedOutcome {
   private final ReceiptBundle bundle;
   private final ReceiptBundle.Group group;
   private final ReceiptBundle.Item item;
@@ -33,54 +31,34 @@ public final class VerifiedReceipt {
     this.requiredWeight = requiredWeight;
   }
 
+  @Override
   public SignedProposal proposal() {
     return item.proposal();
   }
 
-  public Digest proposalId() {
-    return item.proposal().id();
-  }
-
+  @Override
   public Entry entry() {
     return item.entry();
   }
 
-  public Entry.Decision decision() {
-    return item.decision();
-  }
-
-  public Outcome outcome() {
-    return item.decision().outcome();
-  }
-
+  @Override
   public Head head() {
     return bundle.head();
   }
 
-  /** Returns the snapshot under which the ballots were counted. */
+  @Override
   public Snapshot snapshot() {
     return snapshot;
   }
 
-  /** Returns the counted choice of each node index of {@link #snapshot}. */
+  @Override
   public ChoiceVector choicesByNode() {
     return column.choicesByNode();
   }
 
-  public Summary toSummary() {
-    Entry.Decision decision = decision();
-    return new Summary(
-        proposalId(),
-        decision.outcome(),
-        entry().index(),
-        entry().epoch(),
-        decision.yesWeight(),
-        decision.noWeight(),
-        decision.abstainWeight(),
-        requiredWeight,
-        snapshot.totalWeight(),
-        decision.reason(),
-        decision.keyVersion());
+  @Override
+  public long requiredWeight() {
+    return requiredWeight;
   }
 
   /** Returns the stand-alone receipt. It holds the transitions that its bundle held. */
@@ -97,18 +75,4 @@ public final class VerifiedReceipt {
         bundle.head(),
         bundle.transitions());
   }
-
-  /** The fields that the commands print for an outcome. */
-  public record Summary(
-      Digest proposalId,
-      Outcome outcome,
-      long ledgerIndex,
-      long epoch,
-      long yesWeight,
-      long noWeight,
-      long abstainWeight,
-      long requiredWeight,
-      long totalWeight,
-      String reason,
-      long keyVersion) {}
 }

@@ -300,7 +300,7 @@ class ForgedReceiptTest {
     Receipt receipt = createReceipt();
     assertBothThreadsRefuse(
         scheme -> {
-          BallotSignatureCache cache = new BallotSignatureCache(scheme);
+          BallotSignatureCache cache = new BallotSignatureCache(scheme, new SignatureCache());
           return () ->
               cache.verifyAll(epoch, receipt.openingHeader().computeHash(), receipt.ballots());
         });
@@ -403,7 +403,7 @@ class ForgedReceiptTest {
     for (int index = 0; index < 40; index++) {
       sheets.add(signSheet(index == invalidIndex ? Digest.ZERO : openingHash, 1 + index, 0));
     }
-    var cache = new BallotSignatureCache(SCHEME);
+    var cache = new BallotSignatureCache(SCHEME, new SignatureCache());
     assertFalse(cache.verifyAll(first, openingHash, sheets));
     assertFalse(cache.verifyAll(first, openingHash, sheets));
     sheets.remove(invalidIndex);
@@ -412,7 +412,7 @@ class ForgedReceiptTest {
 
   @Test
   void aValidSetSaysNothingAboutAnotherEpochOrBatch() {
-    BallotSignatureCache cache = new BallotSignatureCache(SCHEME);
+    BallotSignatureCache cache = new BallotSignatureCache(SCHEME, new SignatureCache());
     BallotSet set = signSet(OTHER_HASH, 0);
     for (BallotProof leaf : List.of(new SetLeaf.Source(set).getLeaf(0), set.proveLeaf(0))) {
       assertTrue(cache.verifyAll(epoch, OTHER_HASH, List.of(leaf)));

@@ -116,8 +116,8 @@ final class UpgradeVectorGenerator {
     addReusedIdCase();
     addChoiceConflicts();
 
-    chain.installRelease(RulesVersion.THIRD + 1);
-    changeCharter("rules_version", "{\"rules_version\":4}");
+    chain.installRelease(RulesVersion.LATEST_VERIFIED + 1);
+    changeCharter("rules_version", "{\"rules_version\":5}");
     chain.commitEmptyBlock();
     addFile("later-version.json", getEpochChain());
   }

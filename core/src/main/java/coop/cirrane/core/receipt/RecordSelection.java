@@ -1,0 +1,58 @@
+package coop.cirrane.core.receipt;
+
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.evidence.EpochRecord;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.range.RangeRecord;
+import java.util.List;
+
+/** A decision with the records that prove its ballots, as {@link RecordSelector} returns it. */
+public final class RecordSelection {
+  final SignedProposal proposal;
+  final Entry entry;
+  final BlockHeader opening;
+  final ChoiceVector column;
+  final List<Reference> records;
+  final List<Reference> lateRecords;
+
+  /** One record of a block. */
+  record Reference(RecordedBlock block, int recordIndex) {
+    RangeRecord record() {
+      return block.records().get(recordIndex);
+    }
+
+    EpochRecord toEpochRecord() {
+      return new EpochRecord(block.header().epoch(), record());
+    }
+  }
+
+  RecordSelection(
+      SignedProposal proposal,
+      Entry entry,
+      BlockHeader opening,
+      ChoiceVector column,
+      List<Reference> records,
+      List<Reference> lateRecords) {
+    this.proposal = proposal;
+    this.entry = entry;
+    this.opening = opening;
+    this.column = column;
+    this.records = records;
+    this.lateRecords = lateRecords;
+  }
+
+  Entry.Decision decision() {
+    return (Entry.Decision) entry.content();
+  }
+
+  long getWeightEpoch() {
+    return decision().count().orElseThrow().weightEpoch();
+  }
+
+  /** Returns the counted choice of each node index of the entry's {@code weight_epoch}. */
+  public ChoiceVector column() {
+    return column;
+  }
+}

@@ -1,0 +1,180 @@
+package coop.cirrane.core.receipt;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.NodeInfo;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.epoch.SnapshotChange;
+import coop.cirrane.core.proposal.SignedProposal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Finds the records of a decision's ballots. It repeats the count: a voter's first ballot under the
+ * keys that it kept until the weight epoch stands, until the entry's weights are reached. It
+ * performs no I/O of its own, and is not thread-safe.
+ */
+public final class RecordSelector {
+  private static final int MAX_CACHED_EPOCH_COUNT = 16;
+
+  private final ChainSource source;
+  private final Map<Long, WeightEpoch> weightEpochs = new HashMap<>();
+
+  public RecordSelector(ChainSource source) {
+    this.source = source;
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} if {@code blocks} lack a counted ballot.
+   *
+   * @param blocks in chain order, at least those with a counted ballot. It reads no more of them
+   *     than it needs.
+   * @param addsLateRecords whether to read on until the deadline, for ballots that did not count
+   */
+  public RecordSelection selectRecords(
+      SignedProposal proposal,
+      Entry entry,
+      BlockHeader opening,
+      Iterable<RecordedBlock> blocks,
+      boolean addsLateRecords) {
+    Entry.Decision decision = (Entry.Decision) entry.content();
+    Entry.Decision.Count count = decision.count().orElseThrow();
+    if (weightEpochs.size() > MAX_CACHED_EPOCH_COUNT) {
+      weightEpochs.clear();
+    }
+    Counter counter =
+        new Counter(
+            weightEpochs.computeIfAbsent(count.weightEpoch(), WeightEpoch::new),
+            decision,
+            addsLateRecords);
+    for (Iterator<RecordedBlock> rest = blocks.iterator();
+        counter.needsBallots() && rest.hasNext(); ) {
+      RecordedBlock block = rest.next();
+      if (block.header().timestampMs() > proposal.proposal().deadlineMs()) {
+        break;
+      }
+      counter.addBlock(block, count.proposalNumber());
+    }
+    ChoiceVector column = counter.column.build();
+    checkArgument(
+        Entry.Decision.hashBallots(column).equals(decision.ballotsHash()),
+        "the blocks do not hold the counted ballots of entry %s",
+        entry.index());
+    return new RecordSelection(
+        proposal, entry, opening, column, counter.records, counter.lateRecords);
+  }
+
+  /** Maps the signers of other epochs to the nodes of one snapshot. */
+  private final class WeightEpoch {
+    final Snapshot snapshot;
+    private final Map<Long, int[]> nodeIndexesByEpoch = new HashMap<>();
+
+    /** By node index, the first epoch from which on the node had its keys, as far as is known. */
+    private final long[] keyEpochs;
+
+    private long lowestScannedEpoch;
+
+    WeightEpoch(long number) {
+      snapshot = source.getSnapshot(number);
+      keyEpochs = new long[snapshot.nodeCount()];
+      lowestScannedEpoch = number;
+    }
+
+    /** Returns for each node of an epoch its index here, or -1 if its ballots have no effect. */
+    int[] getNodeIndexes(long epochNumber) {
+      if (nodeIndexesByEpoch.size() > MAX_CACHED_EPOCH_COUNT) {
+        nodeIndexesByEpoch.clear();
+      }
+      return nodeIndexesByEpoch.computeIfAbsent(epochNumber, this::mapNodes);
+    }
+
+    private int[] mapNodes(long epochNumber) {
+      scanKeyChanges(epochNumber);
+      Snapshot recording = source.getSnapshot(epochNumber);
+      int[] nodeIndexes = new int[recording.nodeCount()];
+      for (int index = 0; index < nodeIndexes.length; index++) {
+        int nodeIndex =
+            epochNumber > snapshot.epoch()
+                ? SharedRecord.findSameVoter(recording, index, snapshot)
+                : SharedRecord.findSameKeys(recording, index, snapshot);
+        nodeIndexes[index] = nodeIndex >= 0 && keyEpochs[nodeIndex] <= epochNumber ? nodeIndex : -1;
+      }
+      return nodeIndexes;
+    }
+
+    /** A ballot stays retired if its voter later returns to the same keys. */
+    private void scanKeyChanges(long epochNumber) {
+      for (; lowestScannedEpoch > epochNumber; lowestScannedEpoch--) {
+        for (SnapshotChange change : source.getTransition(lowestScannedEpoch - 1).changes()) {
+          if (change instanceof SnapshotChange.PutNode(NodeInfo node)) {
+            int nodeIndex = snapshot.indexOf(node.nodeId());
+            if (nodeIndex >= 0 && !node.hasSigningKeysOf(snapshot.getNode(nodeIndex))) {
+              keyEpochs[nodeIndex] = Math.max(keyEpochs[nodeIndex], lowestScannedEpoch + 1);
+            }
+          }
+        }
+      }
+    }
+  }
+
+  /** The count of one proposal. */
+  private static final class Counter {
+    final ChoiceVector.Builder column;
+    final List<RecordSelection.Reference> records = new ArrayList<>();
+    final List<RecordSelection.Reference> lateRecords = new ArrayList<>();
+    private final WeightEpoch weights;
+    private final boolean addsLateRecords;
+    private final boolean[] hasBallot;
+    private long missingWeight;
+    private int blankCount;
+
+    Counter(WeightEpoch weights, Entry.Decision decision, boolean addsLateRecords) {
+      this.weights = weights;
+      this.addsLateRecords = addsLateRecords;
+      blankCount = weights.snapshot.nodeCount();
+      column = new ChoiceVector.Builder(blankCount);
+      hasBallot = new boolean[blankCount];
+      missingWeight = decision.yesWeight() + decision.noWeight() + decision.abstainWeight();
+    }
+
+    boolean needsBallots() {
+      return missingWeight > 0 || (addsLateRecords && blankCount > 0);
+    }
+
+    void addBlock(RecordedBlock block, long number) {
+      int[] nodeIndexes = weights.getNodeIndexes(block.header().epoch());
+      block.visitBallots(
+          number,
+          (recordIndex, choice) -> {
+            addRecord(block, recordIndex, choice, nodeIndexes);
+            return needsBallots();
+          });
+    }
+
+    private void addRecord(RecordedBlock block, int recordIndex, Choice choice, int[] nodeIndexes) {
+      boolean isCounted = missingWeight > 0;
+      int previousBlankCount = blankCount;
+      for (int signerIndex : block.getSignerIndexes(recordIndex)) {
+        int nodeIndex = nodeIndexes[signerIndex];
+        if (nodeIndex >= 0 && !hasBallot[nodeIndex]) {
+          hasBallot[nodeIndex] = true;
+          blankCount--;
+          if (isCounted) {
+            column.set(nodeIndex, choice);
+            missingWeight -= weights.snapshot.getWeight(nodeIndex);
+          }
+        }
+      }
+      if (blankCount < previousBlankCount) {
+        (isCounted ? records : lateRecords).add(new RecordSelection.Reference(block, recordIndex));
+      }
+    }
+  }
+}

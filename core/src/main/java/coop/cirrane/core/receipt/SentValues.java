@@ -1,0 +1,162 @@
+package coop.cirrane.core.receipt;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.range.RangeRecord;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The sender's view of a {@link SharedTable}: which values the reader holds, and at which indexes.
+ * It keeps none of the values. A value's ID is its index plus the number of dropped values.
+ */
+final class SentValues {
+  /** Longer than the ballots of one block stay in use under delayed votes. */
+  private static final long RETENTION_MS = 10_000;
+
+  /** With one bundle's new values, and the largest receipt, it stays below the table's limit. */
+  static final long MAX_RETAINED_SIZE = 96 << 20;
+
+  private static final long ABSENT = -1;
+
+  /** The values that one bundle added. */
+  private record Generation(long timeMs, long endId, long size) {}
+
+  /** The IDs of one block's records. */
+  private static final class RecordIds {
+    final long[] ids;
+    long highestId = ABSENT;
+
+    RecordIds(int recordCount) {
+      ids = new long[recordCount];
+      Arrays.fill(ids, ABSENT);
+    }
+  }
+
+  private final ChainSource source;
+  private final Deque<Generation> generations = new ArrayDeque<>();
+  private final Map<Long, Long> headerIdsByHeight = new HashMap<>();
+  private final Map<Long, Long> snapshotIdsByEpoch = new HashMap<>();
+  private final Map<Long, RecordIds> recordIdsByHeight = new HashMap<>();
+  private ByteWriter newValues = new ByteWriter();
+  private long firstId;
+  private long firstNewId;
+  private long nextId;
+  private long retainedSize;
+  private long newSize;
+  private int droppedCount;
+
+  SentValues(ChainSource source) {
+    this.source = source;
+  }
+
+  /** Drops the oldest values, before a bundle with a head of {@code timeMs} adds any. */
+  void startBundle(long timeMs) {
+    long previousFirstId = firstId;
+    while (!generations.isEmpty()
+        && (retainedSize > MAX_RETAINED_SIZE
+            || generations.getFirst().timeMs < timeMs - RETENTION_MS)) {
+      Generation oldest = generations.removeFirst();
+      retainedSize -= oldest.size;
+      firstId = oldest.endId;
+    }
+    droppedCount = (int) (firstId - previousFirstId);
+    if (droppedCount > 0) {
+      headerIdsByHeight.values().removeIf(id -> id < firstId);
+      snapshotIdsByEpoch.values().removeIf(id -> id < firstId);
+      recordIdsByHeight.values().removeIf(block -> block.highestId < firstId);
+    }
+  }
+
+  /** Writes the changes of the table since {@link #startBundle}. */
+  void finishBundle(long timeMs, ByteWriter writer) {
+    writer.writeCount(droppedCount).writeCount((int) (nextId - firstNewId)).writeFixed(newValues);
+    if (nextId > firstNewId) {
+      generations.addLast(new Generation(timeMs, nextId, newSize));
+    }
+    retainedSize += newSize;
+    newSize = 0;
+    firstNewId = nextId;
+    newValues = new ByteWriter();
+  }
+
+  /** Returns the size of the values that the present bundle adds. */
+  long getNewSize() {
+    return newSize;
+  }
+
+  boolean hasHeader(long height) {
+    return headerIdsByHeight.containsKey(height);
+  }
+
+  /** Adds the block's header unless the table has it, and returns its index. */
+  @CanIgnoreReturnValue
+  int addHeader(long height) {
+    Long id = headerIdsByHeight.get(height);
+    if (id == null) {
+      newValues.writeByte(SharedTable.HEADER_TAG).write(source.getHeader(height));
+      id = allocateId(SharedTable.HEADER_SIZE);
+      headerIdsByHeight.put(height, id);
+    }
+    return (int) (id - firstId);
+  }
+
+  /** Like {@link #addHeader}. */
+  @CanIgnoreReturnValue
+  int addSnapshot(Snapshot snapshot) {
+    Long id = snapshotIdsByEpoch.get(snapshot.epoch());
+    if (id == null) {
+      newValues.writeByte(SharedTable.SNAPSHOT_TAG).write(snapshot);
+      id = allocateId(SharedTable.getSize(snapshot));
+      snapshotIdsByEpoch.put(snapshot.epoch(), id);
+    }
+    return (int) (id - firstId);
+  }
+
+  /** Like {@link #addHeader}, for records in chain order. Sets their indexes in {@code indexes}. */
+  void addRecords(List<RecordSelection.Reference> references, long headEpoch, BitSet indexes) {
+    for (int offset = 0; offset < references.size(); ) {
+      RecordedBlock block = references.get(offset).block();
+      RecordIds known =
+          recordIdsByHeight.computeIfAbsent(
+              block.header().height(), _ -> new RecordIds(block.records().size()));
+      for (; offset < references.size() && references.get(offset).block() == block; offset++) {
+        int recordIndex = references.get(offset).recordIndex();
+        if (known.ids[recordIndex] < firstId) {
+          known.highestId =
+              addRecord(block.records().get(recordIndex), headEpoch - block.header().epoch());
+          known.ids[recordIndex] = known.highestId;
+        }
+        indexes.set((int) (known.ids[recordIndex] - firstId));
+      }
+    }
+  }
+
+  private long addRecord(RangeRecord record, long epochGap) {
+    int anchorIndex = addHeader(record.anchor().height());
+    newValues
+        .writeByte(SharedTable.RECORD_TAG)
+        .writeCount(Math.toIntExact(epochGap))
+        .writeCount(anchorIndex)
+        .write(record.choices())
+        .write(record.attestation());
+    return allocateId(SharedTable.getSize(record.choices()));
+  }
+
+  private long allocateId(int size) {
+    newSize += size;
+    checkState(
+        retainedSize + newSize <= SharedTable.MAX_SIZE,
+        "a receipt needs shared values of a size above %s",
+        SharedTable.MAX_SIZE - retainedSize);
+    return nextId++;
+  }
+}

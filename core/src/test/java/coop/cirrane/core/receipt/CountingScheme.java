@@ -1,0 +1,55 @@
+package coop.cirrane.core.receipt;
+
+import coop.cirrane.crypto.BlsPublicKey;
+import coop.cirrane.crypto.BlsSignature;
+import coop.cirrane.crypto.Ed25519PublicKey;
+import coop.cirrane.crypto.Ed25519Signature;
+import coop.cirrane.crypto.SignatureScheme;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Counts the signature checks of another scheme, and their time. */
+final class CountingScheme implements SignatureScheme {
+  final LongAdder ed25519Count = new LongAdder();
+  final LongAdder blsCount = new LongAdder();
+  final LongAdder timeNs = new LongAdder();
+  private final SignatureScheme scheme;
+
+  CountingScheme(SignatureScheme scheme) {
+    this.scheme = scheme;
+  }
+
+  @Override
+  public boolean verifyEd25519(Ed25519PublicKey key, byte[] message, Ed25519Signature signature) {
+    ed25519Count.increment();
+    long startNs = System.nanoTime();
+    boolean isValid = scheme.verifyEd25519(key, message, signature);
+    timeNs.add(System.nanoTime() - startNs);
+    return isValid;
+  }
+
+  @Override
+  public boolean verifyBls(List<BlsPublicKey> keys, byte[] message, BlsSignature signature) {
+    blsCount.increment();
+    long startNs = System.nanoTime();
+    boolean isValid = scheme.verifyBls(keys, message, signature);
+    timeNs.add(System.nanoTime() - startNs);
+    return isValid;
+  }
+
+  @Override
+  public boolean isValidKey(Ed25519PublicKey key) {
+    return scheme.isValidKey(key);
+  }
+
+  @Override
+  public boolean verifyPossession(BlsPublicKey key, BlsSignature proof) {
+    return scheme.verifyPossession(key, proof);
+  }
+
+  @Override
+  public Optional<BlsSignature> aggregate(List<BlsSignature> signatures) {
+    return scheme.aggregate(signatures);
+  }
+}
