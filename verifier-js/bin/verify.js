@@ -5,12 +5,14 @@ import { escapeText, formatJson } from "../src/text.js";
 
 const USAGE = `Usage: verify.js FILE --genesis FILE [--head FILE [--consistency FILE]] [OPTIONS]
 Verifies a receipt, a head, a page of entries, a consistency proof or evidence offline.
-  --genesis FILE      The genesis file.
-  --head FILE         Require that the ledger of this head holds what FILE proves.
-  --consistency FILE  The proof that links the head of FILE to a later --head.
-  --transitions FILE  For a head without transitions: any proof of its epoch or a later one.
-  --votes             For a receipt, also print each node's ballot.
-  --json              Print the result as one JSON value.
+  --genesis FILE       The genesis file.
+  --head FILE          Require that the ledger of this head holds what FILE proves.
+  --consistency FILE   The proof that links the head of FILE to a later --head.
+  --transitions FILE   For a head or a receipt that lacks transitions: any proof of its epoch or a later one.
+  --trusted-head FILE  A head that you trust. What rests on keys that were retired before its epoch gets no verdict.
+  --snapshot FILE      The snapshot of the trusted head. FILE may then omit the earlier transitions.
+  --votes              For a receipt, also print each node's ballot.
+  --json               Print the result as one JSON value.
 Exit codes: 0 valid, whatever the outcome; 1 invalid; 2 bad or missing input; 3 the verifier could not run.`;
 const EXIT_INVALID = 1;
 const EXIT_BAD_INPUT = 2;
@@ -23,7 +25,9 @@ const {
   parseConsistencyProof,
   parseGenesis,
   parseHead,
+  parseSnapshot,
   parseTransitions,
+  trustHead,
   VerificationError,
   verifyProof,
 } = await import("../src/index.js").catch((error) => {
@@ -59,6 +63,20 @@ function printResult(result, isJson) {
   console.log(isJson ? formatJson(result) : lines.join("\n"));
 }
 
+/**
+ * A bare head has no transitions, and `verifyProof` reports malformed ones.
+ *
+ * @param {Uint8Array} bytes
+ */
+function findTransitions(bytes) {
+  try {
+    return parseTransitions(bytes);
+  } catch (error) {
+    if (error instanceof FormatError) return undefined;
+    throw error;
+  }
+}
+
 function runCommand() {
   const { values, positionals } = parseArgs({
     allowPositionals: true,
@@ -67,6 +85,8 @@ function runCommand() {
       head: { type: "string" },
       consistency: { type: "string" },
       transitions: { type: "string" },
+      "trusted-head": { type: "string" },
+      snapshot: { type: "string" },
       votes: { type: "boolean" },
       json: { type: "boolean" },
       help: { type: "boolean", short: "h" },
@@ -81,7 +101,15 @@ function runCommand() {
   if (values.consistency !== undefined && !head) throw new FormatError("--consistency requires --head");
   const link = values.consistency === undefined ? undefined : parseFile(values.consistency, parseConsistencyProof);
   const transitions = values.transitions === undefined ? undefined : parseFile(values.transitions, parseTransitions);
-  const result = parseFile(positionals[0], (bytes) => verifyProof(genesis, bytes, head, link, transitions));
+  const trusted = values["trusted-head"] === undefined ? undefined : parseFile(values["trusted-head"], parseHead);
+  if (values.snapshot !== undefined && !trusted) throw new FormatError("--snapshot requires --trusted-head");
+  const snapshot = values.snapshot === undefined ? undefined : parseFile(values.snapshot, parseSnapshot);
+  const result = parseFile(positionals[0], (bytes) => {
+    const ownTransitions = trusted && !snapshot ? findTransitions(bytes) : undefined;
+    const transitionLists = [ownTransitions, head?.transitions, link?.transitions, transitions];
+    const start = trusted ? trustHead(genesis, trusted, snapshot, transitionLists) : genesis;
+    return verifyProof(start, bytes, head, link, transitions);
+  });
   /** @type {Record<string, unknown>} */
   const report = { valid: true, ledger_id: genesis.ledgerId, ledger_name: genesis.name, ...result };
   if (!values.votes) delete report.votes;

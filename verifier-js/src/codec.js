@@ -59,6 +59,15 @@ export const defineCount = (minimum = 0, maximum = MAX_I32) => defineInteger(min
 /** The `version` field of a document, which has no binary encoding. */
 export const VERSION = defineInteger(1, 1, () => "");
 
+/** @type {Codec<boolean>} */
+export const BOOLEAN = {
+  parse(value, path) {
+    checkFormat(typeof value === "boolean", `${path} must be true or false`);
+    return value;
+  },
+  encode: (value) => (value ? "01" : "00"),
+};
+
 /**
  * @param {string} description
  * @param {(value: string) => boolean} isValid
@@ -219,6 +228,34 @@ export function defineList(element, maxLength = MAX_I32, minLength = 0) {
       return value.map((item, index) => element.parse(item, `${path}[${index}]`));
     },
     encode: (values) => encodeCount(values.length) + values.map((item) => element.encode(item)).join(""),
+  };
+}
+
+/**
+ * A field that is encoded as u8(0) if it is absent, and else as u8(1) and its value.
+ *
+ * @template T
+ * @param {Codec<T>} codec
+ * @returns {Codec<T | undefined>}
+ */
+export function defineFlagged(codec) {
+  return { ...defineAbsent(codec), encode: (value) => (value === undefined ? "00" : "01" + codec.encode(value)) };
+}
+
+/**
+ * A value that is encoded behind the count of its bytes.
+ *
+ * @template T
+ * @param {Codec<T>} codec
+ * @returns {Codec<T>}
+ */
+export function defineSized(codec) {
+  return {
+    parse: codec.parse,
+    encode(value) {
+      const hex = codec.encode(value);
+      return encodeCount(hex.length / 2) + hex;
+    },
   };
 }
 

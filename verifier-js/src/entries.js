@@ -10,13 +10,19 @@ import { computeProposalId } from "./proposal.js";
  * @param {{ledger_size: number, ledger_root: string, epoch: number}} head the verified head of `page`
  * @param {import("./codec.js").ValueOf<typeof import("./formats.js").ENTRY_PAGE>} page
  */
-export function verifyEntries(head, { entries }) {
+export function verifyEntries(head, { entries, proof }) {
   entries.forEach(({ entry, proposal, evidence, inclusion_path, ballots }, position) => {
+    const needsExtension =
+      "proposal_number" in entry || entry.kind === "conflict" || (evidence && "proposal_number" in evidence);
+    checkProof(
+      !needsExtension || "header_root" in proof.head,
+      `entry ${entry.index} needs a head of rules version 4 or later`,
+    );
     const proposalId = proposal && computeProposalId(proposal);
     const evidenceHash = evidence && hashTagged("evidence", EVIDENCE.encode(evidence));
     checkProof(
       proposalId === (entry.kind === "decision" ? entry.proposal_id : undefined) &&
-        evidenceHash === (entry.kind === "offense" ? entry.evidence_hash : undefined),
+        evidenceHash === ("evidence_hash" in entry ? entry.evidence_hash : undefined),
       `entry ${entry.index} does not name its proposal or evidence`,
     );
     checkProof(
@@ -42,11 +48,25 @@ export function verifyEntries(head, { entries }) {
       `entry ${entry.index} is not in the ledger of the head`,
     );
   });
-  const offenses = entries.flatMap(({ entry }) => {
+  return { ...head, ...describeEntries(entries.map(({ entry }) => entry)) };
+}
+
+/**
+ * The field `conflicts` is absent if there is none. A conflict names no offender.
+ *
+ * @param {import("./formats.js").Entry[]} entries
+ */
+export function describeEntries(entries) {
+  const conflicts = entries.flatMap((entry) => {
+    if (entry.kind !== "conflict") return [];
+    const { index, node_id, conflict_kind, conflict_epoch, cause, cause_height, evidence_hash } = entry;
+    return [{ ledger_index: index, node_id, conflict_kind, conflict_epoch, cause, cause_height, evidence_hash }];
+  });
+  const offenses = entries.flatMap((entry) => {
     if (entry.kind !== "offense") return [];
     const { index, node_id, offense_kind, offense_epoch, evidence_hash } = entry;
     return [{ ledger_index: index, node_id, offense_kind, offense_epoch, evidence_hash }];
   });
   const offenders = [...new Set(offenses.map(({ node_id }) => node_id))];
-  return { ...head, entry_count: entries.length, offenders, offenses };
+  return { entry_count: entries.length, offenders, offenses, ...(conflicts.length > 0 ? { conflicts } : {}) };
 }

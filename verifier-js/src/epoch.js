@@ -1,16 +1,34 @@
 import { fromHex } from "./bytes.js";
 import { encodeSparseChoices } from "./codec.js";
-import { checkEqual, checkProof, UnsupportedRulesError } from "./errors.js";
-import { encodeTag, hashTagged, HEADER, I32, I64, LATE_MESSAGE, SHEET, STATEMENT, ZERO_HASH } from "./formats.js";
+import { checkEqual, checkProof, MissingProofError, UnsupportedRulesError } from "./errors.js";
+import {
+  encodeTag,
+  hashTagged,
+  HEADER,
+  I32,
+  I64,
+  LATE_MESSAGE,
+  RANGE_MESSAGE,
+  SHEET,
+  STATEMENT,
+  ZERO_HASH,
+} from "./formats.js";
 import { computeRoot } from "./merkle.js";
 import { decodeBlsKey, verifyBlsAggregate, verifyEd25519 } from "./primitives.js";
-import { applyChanges, hashSnapshot, sumWeights, validateSnapshot } from "./snapshot.js";
+import {
+  applyChanges,
+  getVoterTable,
+  hashSnapshot,
+  RANGE_RULES_VERSION,
+  sumWeights,
+  validateSnapshot,
+} from "./snapshot.js";
 
-/** @import { Attestation, Head, Header, LateRecord, Leaf, Node, Snapshot, Statement, Transition } from "./formats.js" */
+/** @import { Attestation, Head, Header, LateRecord, Leaf, Node, RangeRecord, Snapshot, Statement, Transition } from "./formats.js" */
 /** @import { Genesis } from "./genesis.js" */
 
 export const WINDOW_SIZE = 32;
-const LATEST_RULES_VERSION = 3;
+const LATEST_RULES_VERSION = 4;
 
 /**
  * Decompressing a key costs a square root, so the epochs of one chain share the results.
@@ -45,6 +63,7 @@ export class Epoch {
     this.rulesVersion = snapshot.rulesVersion;
     const types = snapshot.charter?.types ?? genesis.types;
     this.thresholdPercentByType = new Map(types.map((type) => [type.name, type.threshold_percent]));
+    this.voterNumbers = getVoterTable(snapshot).numbers;
     this.totalWeight = sumWeights(snapshot.nodes);
     this.#scope = genesis.ledgerId + I64.encode(snapshot.epoch) + this.snapshotHash;
   }
@@ -73,6 +92,7 @@ export class Epoch {
    * @param {Leaf | ({choices: string} & Attestation)} ballot
    */
   verifyBallot(path, openingHash, ballot) {
+    checkProof(this.rulesVersion !== RANGE_RULES_VERSION, `${path} is a sheet or a leaf, which rules version 4 lacks`);
     if (!("first_position" in ballot)) {
       const sheet = SHEET.encode({ opening_hash: openingHash, choices: ballot.choices });
       return this.#verifyAttestation(path, encodeTag("sheet") + this.#scope + sheet, ballot);
@@ -90,7 +110,46 @@ export class Epoch {
    * @param {LateRecord} record
    */
   verifyLateRecord(path, record) {
+    checkProof(this.rulesVersion !== RANGE_RULES_VERSION, `${path} is a late record, which rules version 4 lacks`);
     return this.#verifyAttestation(path, encodeTag("late_ballots") + this.#scope + LATE_MESSAGE.encode(record), record);
+  }
+
+  /**
+   * Verifies a range record, and returns its signers.
+   *
+   * @param {string} path
+   * @param {RangeRecord} record
+   */
+  verifyRangeRecord(path, record) {
+    checkProof(this.rulesVersion >= RANGE_RULES_VERSION, `${path}: epoch ${this.snapshot.epoch} has no range records`);
+    const message = encodeTag("range_record") + this.#genesis.ledgerId + RANGE_MESSAGE.encode(record);
+    if (!("voter_number" in record)) return this.#verifyAttestation(path, message, record);
+    const signer_index = this.voterNumbers.indexOf(record.voter_number);
+    checkProof(signer_index >= 0, `epoch ${this.snapshot.epoch} lacks ${path}.voter_number ${record.voter_number}`);
+    return this.#verifyAttestation(path, message, { signer_index, signature: record.signature });
+  }
+
+  /**
+   * Returns the index here of the voter that is `node` in the epoch `other`, or -1.
+   *
+   * @param {Epoch} other
+   * @param {Node} node
+   */
+  findVoter(other, node) {
+    const index = this.voterNumbers.indexOf(other.voterNumbers[other.snapshot.nodes.indexOf(node)]);
+    return this.snapshot.nodes[index]?.node_id === node.node_id ? index : -1;
+  }
+
+  /**
+   * Like `findVoter`, but also -1 if the voter has other signing keys here.
+   *
+   * @param {Epoch} other
+   * @param {Node} node
+   */
+  findVoterWithSameKeys(other, node) {
+    const index = this.findVoter(other, node);
+    const found = this.snapshot.nodes[index];
+    return found?.bls_key === node.bls_key && found.ed25519_key === node.ed25519_key ? index : -1;
   }
 
   /**
@@ -101,6 +160,10 @@ export class Epoch {
     checkEqual(`${path}.epoch`, head.epoch, this.snapshot.epoch);
     checkEqual(`${path}.snapshot_hash`, head.snapshot_hash, this.snapshotHash);
     const signers = this.verifyVote(path, { kind: "finalize", view: head.view, block_hash: hashHeader(head) }, head);
+    checkProof(
+      "header_root" in head === this.rulesVersion >= RANGE_RULES_VERSION,
+      `${path} does not have the fields of rules version ${this.rulesVersion}`,
+    );
     const weight = sumWeights(signers);
     const commitQuorum = Math.max(
       Math.floor((2 * this.totalWeight) / 3) + 1,
@@ -171,30 +234,95 @@ export class Epoch {
   }
 }
 
+/** @param {Genesis} genesis */
+export function getTrustedEpochNumber(genesis) {
+  return genesis.trustedEpoch?.snapshot.epoch ?? 0;
+}
+
 /**
- * Verifies transitions from the genesis to `lastEpochNumber`. Retains only the requested epochs.
+ * Gives no verdict on what only keys from before the trusted epoch vouch for.
+ *
+ * @param {Genesis} genesis
+ * @param {number} epochNumber
+ * @param {string} subject
+ */
+export function requireTrusted(genesis, epochNumber, subject) {
+  const trustedNumber = getTrustedEpochNumber(genesis);
+  if (epochNumber >= trustedNumber) return;
+  throw new MissingProofError(
+    `no verdict: ${subject} rests on the keys of epoch ${epochNumber}, before the trusted epoch ${trustedNumber}; verify it from the genesis`,
+  );
+}
+
+/**
+ * Verifies transitions that start in epoch 0 or in the trusted epoch. Retains only the requested epochs and those two.
  *
  * @param {Genesis} genesis
  * @param {Transition[]} transitions
  * @param {number} lastEpochNumber
- * @param {(number | undefined)[]} otherEpochNumbers
+ * @param {Iterable<number>} otherEpochNumbers
+ */
+export function followTransitions(genesis, transitions, lastEpochNumber, otherEpochNumbers) {
+  const { trustedEpoch } = genesis;
+  const trustedNumber = getTrustedEpochNumber(genesis);
+  const retainedNumbers = new Set(otherEpochNumbers).add(lastEpochNumber);
+  const firstEpoch = new Epoch(genesis);
+  const epochByNumber = new Map([[0, firstEpoch]]).set(trustedNumber, trustedEpoch ?? firstEpoch);
+  let epoch = epochByNumber.get(transitions[0]?.closing_head.epoch ?? lastEpochNumber) ?? firstEpoch;
+  checkEqual(
+    `the number of transitions to epoch ${lastEpochNumber}`,
+    transitions.length,
+    lastEpochNumber - epoch.snapshot.epoch,
+  );
+  for (const transition of transitions) {
+    epoch = epoch.verifyTransition(transition);
+    const number = epoch.snapshot.epoch;
+    if (trustedEpoch && number === trustedNumber) {
+      checkEqual(`the snapshot hash of the trusted epoch ${number}`, epoch.snapshotHash, trustedEpoch.snapshotHash);
+    }
+    if (retainedNumbers.has(number)) epochByNumber.set(number, epoch);
+  }
+  return epochByNumber;
+}
+
+/**
+ * Verifies transitions to `lastEpochNumber`. It skips those before the trusted epoch, unless a requested epoch is earlier.
+ *
+ * @param {Genesis} genesis
+ * @param {Transition[]} transitions
+ * @param {number} lastEpochNumber
+ * @param {number[]} otherEpochNumbers
  * @returns {(epochNumber: number) => Epoch} gets the last epoch or one of the others
  */
 export function verifyTransitions(genesis, transitions, lastEpochNumber, otherEpochNumbers = []) {
-  checkEqual(`the number of transitions to epoch ${lastEpochNumber}`, transitions.length, lastEpochNumber);
-  /** @type {Map<number, Epoch>} */
-  const retainedEpochs = new Map();
-  let epoch = new Epoch(genesis);
-  for (const transition of transitions) {
-    if (otherEpochNumbers.includes(epoch.snapshot.epoch)) retainedEpochs.set(epoch.snapshot.epoch, epoch);
-    epoch = epoch.verifyTransition(transition);
-  }
-  retainedEpochs.set(lastEpochNumber, epoch);
+  const isOlder = Math.min(lastEpochNumber, ...otherEpochNumbers) < getTrustedEpochNumber(genesis);
+  const needed = isOlder ? transitions : dropUntrustedTransitions(genesis, transitions);
+  const epochByNumber = followTransitions(genesis, needed, lastEpochNumber, otherEpochNumbers);
   return (epochNumber) => {
-    const retainedEpoch = retainedEpochs.get(epochNumber);
-    checkProof(retainedEpoch, `epoch ${epochNumber} is after the proof's last epoch ${lastEpochNumber}`);
-    return retainedEpoch;
+    const epoch = epochByNumber.get(epochNumber);
+    checkProof(epoch, `the transitions to epoch ${lastEpochNumber} do not pass through epoch ${epochNumber}`);
+    return epoch;
   };
+}
+
+/**
+ * @param {Genesis} genesis
+ * @param {Transition[]} transitions
+ */
+export function dropUntrustedTransitions(genesis, transitions) {
+  const index = transitions.findIndex(({ closing_head }) => closing_head.epoch >= getTrustedEpochNumber(genesis));
+  return index < 0 ? [] : transitions.slice(index);
+}
+
+/**
+ * Retired keys cannot vouch for a head.
+ *
+ * @param {Genesis} genesis
+ * @param {Head} head
+ */
+export function checkHeadEpoch(genesis, head) {
+  const trustedNumber = getTrustedEpochNumber(genesis);
+  checkProof(head.epoch >= trustedNumber, `head.epoch ${head.epoch} is before the trusted epoch ${trustedNumber}`);
 }
 
 /**
@@ -203,6 +331,7 @@ export function verifyTransitions(genesis, transitions, lastEpochNumber, otherEp
  * @param {number[]} otherEpochNumbers the epochs that the returned function must also get
  */
 export function verifyEpochChain(genesis, { head, transitions }, ...otherEpochNumbers) {
+  checkHeadEpoch(genesis, head);
   const getEpoch = verifyTransitions(genesis, transitions, head.epoch, otherEpochNumbers);
   getEpoch(head.epoch).verifyHead("head", head);
   return getEpoch;

@@ -1,4 +1,4 @@
-import { verifyTransitions, WINDOW_SIZE } from "./epoch.js";
+import { requireTrusted, verifyTransitions, WINDOW_SIZE } from "./epoch.js";
 import { checkProof, MissingProofError } from "./errors.js";
 import { CLAIM, EVIDENCE, expandChoices, hashTagged } from "./formats.js";
 
@@ -9,13 +9,20 @@ import { CLAIM, EVIDENCE, expandChoices, hashTagged } from "./formats.js";
  * @param {EvidenceProof} proof
  */
 export function verifyEvidence(genesis, { evidence, transitions }) {
-  if ("conflict" in evidence) {
+  requireTrusted(genesis, evidence.epoch, "the evidence");
+  if ("offender_index" in evidence) {
     throw new MissingProofError(
-      "a rejoin can excuse these two choices, so only their offense entry is a proof; save it with `cirrane evidence export`",
+      `${"conflict" in evidence ? "a rejoin" : "a fence"} can excuse these two choices, so only their offense entry is a proof; save it with \`cirrane evidence export\``,
     );
   }
-  const getEpoch = verifyTransitions(genesis, transitions, evidence.epoch);
-  const epoch = getEpoch(evidence.epoch);
+  return verifyClaims(verifyTransitions(genesis, transitions, evidence.epoch)(evidence.epoch), evidence);
+}
+
+/**
+ * @param {import("./epoch.js").Epoch} epoch
+ * @param {Exclude<EvidenceProof["evidence"], {offender_index: number}>} evidence
+ */
+export function verifyClaims(epoch, evidence) {
   checkProof(
     CLAIM.encode(evidence.first) < CLAIM.encode(evidence.second),
     "evidence.first must sort before evidence.second",

@@ -1,11 +1,13 @@
 // The layouts of docs/reference/protocol.md. Field order is the order of the binary encoding.
 import { fromHex, toHex } from "./bytes.js";
 import {
+  BOOLEAN,
   CHOICES,
   defineAbsent,
   defineCount,
   defineDiscriminator,
   defineEnum,
+  defineFlagged,
   defineHex,
   defineI32,
   defineI64,
@@ -13,6 +15,7 @@ import {
   defineOptional,
   definePattern,
   defineRecord,
+  defineSized,
   defineString,
   defineU8,
   defineUnion,
@@ -22,6 +25,7 @@ import {
 } from "./codec.js";
 import { checkFormat } from "./errors.js";
 import { sha256 } from "./primitives.js";
+import { RANGE_CHOICES } from "./range-choices.js";
 
 /** @import { ValueOf } from "./codec.js" */
 
@@ -39,7 +43,7 @@ const ED25519_SIGNATURE = defineHex(64);
 const PATH = defineList(HASH, 64);
 const VIEW = defineI64(0, 2 ** 52);
 const PERCENT = defineU8(67, 100);
-const IDENTIFIER = definePattern("an identifier", /^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$/);
+export const IDENTIFIER = definePattern("an identifier", /^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$/);
 
 const MEMBER_FIELDS = { member_id: IDENTIFIER, key: ED25519_KEY };
 const NODE_FIELDS = {
@@ -76,6 +80,23 @@ export const GENESIS = defineUnion(
   },
   (object) => ("rules_version" in object ? "later" : "version1"),
 );
+
+const SNAPSHOT_FIELDS = { version: VERSION, epoch: I64, ...MEMBERSHIP_FIELDS };
+const RULES_FIELDS = { rules_version: RULES_VERSION, types: TYPES, quotas: QUOTAS };
+export const SNAPSHOT = defineUnion(
+  {
+    version1: defineRecord(SNAPSHOT_FIELDS),
+    later: defineRecord({ ...SNAPSHOT_FIELDS, ...RULES_FIELDS }),
+    numbered: defineRecord({
+      ...SNAPSHOT_FIELDS,
+      ...RULES_FIELDS,
+      nodes: defineList(defineRecord({ ...NODE_FIELDS, voter_number: defineCount() }), MAX_NODE_COUNT),
+      next_voter_number: defineCount(),
+    }),
+  },
+  (object) => ("next_voter_number" in object ? "numbered" : "rules_version" in object ? "later" : "version1"),
+);
+export const VOTER_TABLE = defineRecord({ numbers: defineList(defineCount()), nextNumber: defineCount() });
 
 const KEY_CHANGE_FIELDS = {
   type: IDENTIFIER,
@@ -138,7 +159,20 @@ const HEADER_FIELDS = {
   next_snapshot_hash: HASH,
   boundary_hash: HASH,
 };
-export const HEADER = defineRecord(HEADER_FIELDS);
+const EXTENDED_HEADER_FIELDS = {
+  header_code: defineDiscriminator(0x84),
+  ...HEADER_FIELDS,
+  first_proposal_number: I64,
+  header_count: I64,
+  header_root: HASH,
+  value_root: HASH,
+  value_map_complete: BOOLEAN,
+};
+const BASIC_HEADER = defineRecord(HEADER_FIELDS);
+const EXTENDED_HEADER = defineRecord(EXTENDED_HEADER_FIELDS);
+/** @param {Record<string, unknown>} object */
+const selectHeaderForm = (object) => ("header_root" in object ? "extended" : "basic");
+export const HEADER = defineUnion({ basic: BASIC_HEADER, extended: EXTENDED_HEADER }, selectHeaderForm);
 
 const SINGLE_FIELDS = {
   attestation_code: defineDiscriminator(0),
@@ -151,7 +185,11 @@ const FINALIZATION_FIELDS = {
   signature: defineHex(48),
 };
 const AGGREGATE_FIELDS = { attestation_code: defineDiscriminator(1), ...FINALIZATION_FIELDS };
-export const HEAD = defineRecord({ version: VERSION, ...HEADER_FIELDS, ...FINALIZATION_FIELDS });
+const EXTENDED_HEAD = defineRecord({ version: VERSION, ...EXTENDED_HEADER_FIELDS, ...FINALIZATION_FIELDS });
+export const HEAD = defineUnion(
+  { basic: defineRecord({ version: VERSION, ...HEADER_FIELDS, ...FINALIZATION_FIELDS }), extended: EXTENDED_HEAD },
+  selectHeaderForm,
+);
 
 /**
  * @template {Record<string, import("./codec.js").Codec<any>>} F
@@ -234,20 +272,44 @@ export const DECISION_ENTRY = defineUnion(
   (object) => ("further_key_versions" in object ? "multiple" : "single"),
 );
 
+const COUNTED_ENTRY = defineRecord({
+  ...ENTRY_FIELDS,
+  kind: defineEnum(["decision"], 4),
+  ...DECISION_FIELDS,
+  further_key_versions: defineOptional(defineList(defineI64(1), MAX_NODE_COUNT - 1, 1), []),
+  proposal_number: I64,
+  weight_epoch: I64,
+  counted_ms: I64,
+  previous_indexes: defineList(defineI64(-1), MAX_NODE_COUNT),
+});
+const OFFENSE_KIND = defineEnum([
+  "double_propose",
+  "double_notarize",
+  "double_finalize",
+  "finalize_and_nullify",
+  "conflicting_ballots",
+]);
+
 export const ENTRY = defineUnion({
-  decision: DECISION_ENTRY,
+  decision: defineUnion({ earlier: DECISION_ENTRY, counted: COUNTED_ENTRY }, (object) =>
+    "proposal_number" in object ? "counted" : "earlier",
+  ),
+  conflict: defineRecord({
+    ...ENTRY_FIELDS,
+    kind: defineEnum(["conflict"], 5),
+    node_id: IDENTIFIER,
+    conflict_epoch: I64,
+    conflict_kind: OFFENSE_KIND,
+    cause: defineEnum(["fence", "retired_key"]),
+    cause_height: I64,
+    evidence_hash: HASH,
+  }),
   offense: defineRecord({
     ...ENTRY_FIELDS,
     kind: defineEnum(["offense"], 1),
     node_id: IDENTIFIER,
     offense_epoch: I64,
-    offense_kind: defineEnum([
-      "double_propose",
-      "double_notarize",
-      "double_finalize",
-      "finalize_and_nullify",
-      "conflicting_ballots",
-    ]),
+    offense_kind: OFFENSE_KIND,
     evidence_hash: HASH,
   }),
   epoch_change: defineRecord({ ...ENTRY_FIELDS, kind: defineEnum(["epoch_change"], 2), next_snapshot_hash: HASH }),
@@ -298,7 +360,7 @@ const LATE_BALLOT = defineUnion(
 );
 
 const CONFLICT_FIELDS = {
-  opening_header: HEADER,
+  opening_header: BASIC_HEADER,
   position: defineCount(0, MAX_BATCH_SIZE - 1),
   first: LATE_BALLOT,
   second: LATE_BALLOT,
@@ -311,39 +373,110 @@ const CONFLICT = defineUnion(
   },
   (object) => ("decision" in object ? "record" : "ballots"),
 );
-/** @type {typeof CONFLICT} */
-const SIZED_CONFLICT = {
-  parse: CONFLICT.parse,
-  encode(conflict) {
-    const hex = CONFLICT.encode(conflict);
-    return defineCount().encode(hex.length / 2) + hex;
-  },
-};
+
+const RANGE_MESSAGE_FIELDS = { anchor_height: defineI64(1), anchor_hash: HASH, choices: RANGE_CHOICES };
+export const RANGE_MESSAGE = defineRecord(RANGE_MESSAGE_FIELDS);
+
+/**
+ * @template {Record<string, import("./codec.js").Codec<any>>} F
+ * @param {F} fields followed by the fields of a range record
+ */
+function defineRangeRecord(fields) {
+  const single = {
+    attestation_code: defineDiscriminator(0),
+    voter_number: defineCount(),
+    signature: ED25519_SIGNATURE,
+  };
+  return defineUnion(
+    {
+      single: defineRecord({ ...fields, ...RANGE_MESSAGE_FIELDS, ...single }),
+      aggregate: defineRecord({ ...fields, ...RANGE_MESSAGE_FIELDS, ...AGGREGATE_FIELDS }),
+    },
+    (object) => ("voter_number" in object ? "single" : "aggregate"),
+  );
+}
+
+const RANGE_RECORD = defineRangeRecord({});
+const EPOCH_RECORD = defineRangeRecord({ epoch: I64 });
+const ANCESTRY = defineRecord({ later_header: defineSized(HEADER), first_proposal_number: I64, path: PATH });
+const OFFENDER_FIELDS = { epoch: I64, offender_index: defineCount(0, MAX_NODE_COUNT - 1) };
 export const EVIDENCE = defineUnion(
   {
     claims: defineRecord({ version: VERSION, epoch: I64, first: CLAIM, second: CLAIM }),
     choices: defineRecord({
       version: VERSION,
       evidence_code: defineDiscriminator(0xff),
-      epoch: I64,
-      offender_index: defineCount(0, MAX_NODE_COUNT - 1),
-      conflict: SIZED_CONFLICT,
+      ...OFFENDER_FIELDS,
+      conflict: defineSized(CONFLICT),
+    }),
+    records: defineRecord({
+      version: VERSION,
+      evidence_code: defineDiscriminator(0xfe),
+      ...OFFENDER_FIELDS,
+      proposal_number: I64,
+      first: EPOCH_RECORD,
+      second: EPOCH_RECORD,
+      ancestry: defineFlagged(ANCESTRY),
+    }),
+    contradiction: defineRecord({
+      version: VERSION,
+      evidence_code: defineDiscriminator(0xfd),
+      ...OFFENDER_FIELDS,
+      proposal_number: I64,
+      record: RANGE_RECORD,
     }),
   },
-  (object) => ("conflict" in object ? "choices" : "claims"),
+  (object) => {
+    if ("proposal_number" in object) return "record" in object ? "contradiction" : "records";
+    return "conflict" in object ? "choices" : "claims";
+  },
 );
 
 export const RECEIPT = defineRecord({
   version: VERSION,
   proposal: SIGNED_PROPOSAL,
   entry: DECISION_ENTRY,
-  opening_header: HEADER,
+  opening_header: BASIC_HEADER,
   batch_path: PATH,
   ballots: defineList(BALLOT, MAX_NODE_COUNT),
   inclusion_path: PATH,
   head: HEAD,
   transitions: TRANSITIONS,
   late_ballots: defineAbsent(defineList(LATE_BALLOT, MAX_NODE_COUNT)),
+});
+const PROOF_BASE_FIELDS = {
+  head: EXTENDED_HEAD,
+  transitions: TRANSITIONS,
+  snapshots: defineAbsent(defineList(defineRecord({ snapshot: SNAPSHOT, header: EXTENDED_HEADER, path: PATH }), 256)),
+};
+const ANCHOR_LINK = defineUnion(
+  {
+    parent: defineRecord({ header: EXTENDED_HEADER }),
+    log: defineRecord({ header: EXTENDED_HEADER, leaf_index: I64, path: PATH }),
+  },
+  (object) => ("path" in object ? "log" : "parent"),
+);
+export const RANGE_RECEIPT = defineRecord({
+  version: VERSION,
+  proposal: SIGNED_PROPOSAL,
+  entry: COUNTED_ENTRY,
+  opening_header: HEADER,
+  batch_path: PATH,
+  column: CHOICES,
+  anchors: defineList(ANCHOR_LINK, 2 ** 19),
+  records: defineList(EPOCH_RECORD, MAX_NODE_COUNT),
+  late_records: defineAbsent(defineList(EPOCH_RECORD, MAX_NODE_COUNT)),
+  inclusion_path: PATH,
+  ...PROOF_BASE_FIELDS,
+});
+export const CONFLICT_PROOF = defineRecord({
+  version: VERSION,
+  entry: ENTRY,
+  evidence: EVIDENCE,
+  recorded: defineAbsent(EPOCH_RECORD),
+  ancestry: defineAbsent(ANCESTRY),
+  inclusion_path: PATH,
+  ...PROOF_BASE_FIELDS,
 });
 export const EVIDENCE_PROOF = defineRecord({ evidence: EVIDENCE, transitions: TRANSITIONS });
 export const EPOCH_CHAIN = defineRecord({ head: HEAD, transitions: TRANSITIONS });
@@ -371,7 +504,8 @@ export const ENTRY_PAGE = defineRecord({
  * @typedef {ValueOf<typeof MEMBER>} Member
  * @typedef {ValueOf<typeof NODE>} Node
  * @typedef {ValueOf<typeof CHARTER>} Charter
- * @typedef {ValueOf<typeof MEMBERSHIP> & {rulesVersion: number, charter?: Charter}} Snapshot
+ * @typedef {ValueOf<typeof MEMBERSHIP> & {rulesVersion: number, charter?: Charter, voters?: VoterTable}} Snapshot
+ * @typedef {ValueOf<typeof VOTER_TABLE>} VoterTable absent from a snapshot whose voter numbers are its node indexes
  * @typedef {ValueOf<typeof HEADER>} Header
  * @typedef {ValueOf<typeof HEAD>} Head
  * @typedef {ValueOf<typeof CHANGE>} Change
@@ -385,6 +519,12 @@ export const ENTRY_PAGE = defineRecord({
  * @typedef {ValueOf<typeof KEY_CHANGE>} KeyChange
  * @typedef {ValueOf<typeof SIGNED_PROPOSAL>} Proposal
  * @typedef {ValueOf<typeof RECEIPT>} Receipt
+ * @typedef {ValueOf<typeof RANGE_RECEIPT>} RangeReceipt
+ * @typedef {ValueOf<typeof RANGE_RECORD>} RangeRecord
+ * @typedef {ValueOf<typeof EPOCH_RECORD>} EpochRecord
+ * @typedef {ValueOf<typeof CONFLICT_PROOF>} ConflictProof
+ * @typedef {Pick<RangeReceipt, "head" | "transitions" | "snapshots">} ProofBase
+ * @typedef {ValueOf<typeof ENTRY>} Entry
  * @typedef {ValueOf<typeof EVIDENCE_PROOF>} EvidenceProof
  * @typedef {{signer_index: number, signature: string} | {node_count: number, signers: string, signature: string}} Attestation
  */

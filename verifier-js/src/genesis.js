@@ -10,6 +10,7 @@ import { hashSnapshot, sortById, validateSnapshot, validateTypes } from "./snaps
  * @property {number} commitQuorumPercent 0 if absent
  * @property {import("./formats.js").Charter["types"]} types
  * @property {import("./formats.js").Snapshot} snapshot
+ * @property {import("./epoch.js").Epoch} [trustedEpoch] set by `trustHead`; earlier keys then vouch for nothing
  */
 
 /**

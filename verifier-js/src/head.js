@@ -1,4 +1,4 @@
-import { verifyEpochChain } from "./epoch.js";
+import { Epoch, getTrustedEpochNumber, verifyEpochChain, verifyTransitions } from "./epoch.js";
 import { checkEqual, checkFormat, MissingProofError } from "./errors.js";
 import { EPOCH_CHAIN } from "./formats.js";
 import { checkConsistency } from "./merkle.js";
@@ -23,14 +23,58 @@ export function parseChain({ transitions = [], ...fields }) {
 }
 
 /**
+ * Returns the transitions to `epochNumber` of the first list that reaches it from the trusted epoch or earlier, or none.
+ *
+ * @param {Genesis} genesis
+ * @param {number} epochNumber
+ * @param {(EpochChain["transitions"] | undefined)[]} transitionLists
+ */
+export function findTransitionsTo(genesis, epochNumber, transitionLists) {
+  for (const list of transitionLists) {
+    const firstNumber = list?.[0]?.closing_head.epoch ?? Infinity;
+    const count = epochNumber - firstNumber;
+    if (list && firstNumber <= getTrustedEpochNumber(genesis) && count > 0 && count <= list.length) {
+      return list.slice(0, count);
+    }
+  }
+  return [];
+}
+
+/**
  * Gives a head without transitions those of another file. Release 0.1.0 saved heads so.
  *
+ * @param {Genesis} genesis
  * @param {EpochChain} chain
  * @param {(EpochChain["transitions"] | undefined)[]} transitionLists
  */
-export function completeChain({ head, transitions }, transitionLists) {
-  const known = transitionLists.find((list) => list?.[0]?.closing_head.epoch === 0 && list.length >= head.epoch) ?? [];
-  return { head, transitions: transitions.length > 0 ? transitions : known.slice(0, head.epoch) };
+export function completeChain(genesis, { head, transitions }, transitionLists) {
+  return {
+    head,
+    transitions: transitions.length > 0 ? transitions : findTransitionsTo(genesis, head.epoch, transitionLists),
+  };
+}
+
+/**
+ * Returns a genesis with which every function of this verifier starts at the epoch of a trusted head.
+ *
+ * @param {Genesis} genesis
+ * @param {EpochChain} chain the trusted head
+ * @param {import("./formats.js").Snapshot} [snapshot] that of the head; if absent, the transitions must lead to it
+ * @param {(EpochChain["transitions"] | undefined)[]} [transitionLists] for a head that lacks its own
+ * @returns {Genesis}
+ */
+export function trustHead(genesis, { head, transitions }, snapshot, transitionLists = []) {
+  const known = findTransitionsTo(genesis, head.epoch, [...transitionLists, transitions]);
+  if (!snapshot && known.length === 0 && head.epoch !== getTrustedEpochNumber(genesis)) {
+    throw new MissingProofError(
+      `the trusted head is of epoch ${head.epoch}, and no file holds the transitions to it; pass --snapshot`,
+    );
+  }
+  const trustedEpoch = snapshot
+    ? new Epoch(genesis, snapshot)
+    : verifyTransitions(genesis, known, head.epoch)(head.epoch);
+  trustedEpoch.verifyHead("the trusted head", head);
+  return { ...genesis, trustedEpoch };
 }
 
 /**
@@ -53,7 +97,7 @@ export function describeHead({ ledger_size, ledger_root, epoch, timestamp_ms }) 
  */
 export function verifyHead(genesis, chain) {
   const { ledger_size, ledger_root, epoch } = chain.head;
-  if (epoch > 0 && chain.transitions.length === 0) {
+  if (epoch > 0 && epoch !== getTrustedEpochNumber(genesis) && chain.transitions.length === 0) {
     throw new MissingProofError(
       `the head is of epoch ${epoch}, and no file holds the transitions to it; pass --transitions with a receipt or a newly saved head of that epoch or a later one`,
     );

@@ -1,16 +1,31 @@
 import { parseObject } from "./codec.js";
+import { verifyConflict } from "./conflict.js";
 import { verifyEntries } from "./entries.js";
 import { Epoch } from "./epoch.js";
 import { checkFormat, checkProof, FormatError, NotAProofError, VerificationError } from "./errors.js";
 import { verifyEvidence } from "./evidence.js";
-import { CONSISTENCY_PROOF, ENTRY_PAGE, EPOCH_CHAIN, EVIDENCE_PROOF, RECEIPT, TRANSITIONS } from "./formats.js";
+import {
+  CONFLICT_PROOF,
+  CONSISTENCY_PROOF,
+  ENTRY_PAGE,
+  EPOCH_CHAIN,
+  EVIDENCE_PROOF,
+  RANGE_RECEIPT,
+  RECEIPT,
+  SNAPSHOT,
+  TRANSITIONS,
+} from "./formats.js";
 import { checkRequiredHead, completeChain, describeHead, parseChain, verifyConsistency, verifyHead } from "./head.js";
 import { parseStrictJson } from "./json.js";
+import { completeBase } from "./proof-base.js";
 import { verifyMemberSignatures } from "./proposal.js";
+import { verifyRangeReceipt } from "./range-receipt.js";
 import { verifyReceipt } from "./receipt.js";
+import { createSnapshot } from "./snapshot.js";
 
 export { FormatError, MissingProofError, NotAProofError, UnsupportedRulesError, VerificationError } from "./errors.js";
 export { parseGenesis } from "./genesis.js";
+export { trustHead } from "./head.js";
 export { checkValueCount, MAX_DOCUMENT_BYTES } from "./json.js";
 export { listChanges } from "./proposal.js";
 export { addScheduledVersion } from "./schedule.js";
@@ -63,6 +78,15 @@ export function parseHead(bytes) {
   return parseChain(parseObject(parseStrictJson(bytes), "head"));
 }
 
+/** @param {Uint8Array} bytes the content of a snapshot file */
+export function parseSnapshot(bytes) {
+  try {
+    return createSnapshot(SNAPSHOT.parse(parseStrictJson(bytes), "snapshot"));
+  } catch (cause) {
+    throw cause instanceof VerificationError ? new FormatError(`invalid snapshot: ${cause.message}`, { cause }) : cause;
+  }
+}
+
 /** @param {Uint8Array} bytes the content of a consistency proof file */
 export function parseConsistencyProof(bytes) {
   return CONSISTENCY_PROOF.parse(parseStrictJson(bytes), "proof");
@@ -71,11 +95,11 @@ export function parseConsistencyProof(bytes) {
 /**
  * Verifies a receipt, a head, a page of entries, a consistency proof or evidence, and returns what it proves.
  *
- * @param {Genesis} genesis
+ * @param {Genesis} genesis from `parseGenesis`, or from `trustHead`
  * @param {Uint8Array} bytes the content of the proof file
  * @param {EpochChain} [requiredHead] its ledger must hold what the file proves
  * @param {ConsistencyProof} [link] links the file's head to a later `requiredHead`
- * @param {EpochChain["transitions"]} [transitions] for a head that lacks its own
+ * @param {EpochChain["transitions"]} [transitions] for a head, or a proof of rules version 4, that lacks its own
  * @throws {VerificationError} if the proof is invalid; any other error is no verdict
  */
 export function verifyProof(genesis, bytes, requiredHead, link, transitions) {
@@ -87,15 +111,21 @@ export function verifyProof(genesis, bytes, requiredHead, link, transitions) {
     throw new NotAProofError(
       "not a proof: expected a receipt, a head, a page of entries, a consistency proof or evidence",
     );
-  checkFormat(!("evidence" in document && requiredHead), "evidence has no head to compare with the required head");
+  const isEvidence = "evidence" in document && !("entry" in document || "records" in document);
+  checkFormat(!(isEvidence && requiredHead), "evidence has no head to compare with the required head");
   const isPage = "entries" in document && !("evidence" in document || "old_head" in document);
   checkFormat(!isPage || !Array.isArray(document.entries) || document.entries.length > 0, "the page holds no entries");
   try {
-    if ("evidence" in document) return verifyEvidence(genesis, EVIDENCE_PROOF.parse(document, "proof"));
+    if (isEvidence) return verifyEvidence(genesis, EVIDENCE_PROOF.parse(document, "proof"));
     const transitionLists = [requiredHead?.transitions, link?.transitions, transitions];
     const { chain, result } = verifyAgainstOwnHead(genesis, document, transitionLists);
     if (!requiredHead) return result;
-    checkRequiredHead(genesis, chain, completeChain(requiredHead, [chain.transitions, ...transitionLists]), link);
+    checkRequiredHead(
+      genesis,
+      chain,
+      completeChain(genesis, requiredHead, [chain.transitions, ...transitionLists]),
+      link,
+    );
     return { ...result, ...describeHead(requiredHead.head) };
   } catch (cause) {
     // A JSON object with a bad field is an altered proof like any other.
@@ -111,7 +141,7 @@ export function verifyProof(genesis, bytes, requiredHead, link, transitions) {
  * @param {Uint8Array} bytes the body, which may omit the transitions to `knownEpoch`
  * @param {Epoch} [knownEpoch] from an earlier result; a head of an earlier epoch is refused
  */
-export function verifyResponse(genesis, bytes, knownEpoch = new Epoch(genesis)) {
+export function verifyResponse(genesis, bytes, knownEpoch = genesis.trustedEpoch ?? new Epoch(genesis)) {
   const document = parseObject(parseStrictJson(bytes), "the document");
   const page = "entries" in document ? parsePage(document) : undefined;
   const { head, transitions } = page?.proof ?? parseChain(document);
@@ -133,6 +163,16 @@ function parsePage(document) {
  * @param {(EpochChain["transitions"] | undefined)[]} transitionLists
  */
 function verifyAgainstOwnHead(genesis, document, transitionLists) {
+  if ("records" in document) {
+    const parsed = RANGE_RECEIPT.parse(document, "receipt");
+    const receipt = completeBase(genesis, parsed, parsed.opening_header.epoch, transitionLists);
+    return { chain: receipt, result: verifyRangeReceipt(genesis, receipt) };
+  }
+  if ("evidence" in document) {
+    const parsed = CONFLICT_PROOF.parse(document, "proof");
+    const proof = completeBase(genesis, parsed, parsed.head.epoch, transitionLists);
+    return { chain: proof, result: { kind: /** @type {const} */ ("entries"), ...verifyConflict(genesis, proof) } };
+  }
   if ("proposal" in document || "entry" in document) {
     const receipt = RECEIPT.parse(document, "receipt");
     return { chain: receipt, result: verifyReceipt(genesis, receipt) };
@@ -154,6 +194,7 @@ function verifyAgainstOwnHead(genesis, document, transitionLists) {
   // A response of /v1/head repeats these fields of its head.
   const { ledger_size, ledger_root, epoch, ...fields } = document;
   const chain = completeChain(
+    genesis,
     "head" in document ? EPOCH_CHAIN.parse(fields, "chain") : parseChain(document),
     transitionLists,
   );

@@ -59,11 +59,13 @@ export function verifyMemberSignatures(genesis, proposals) {
   }
 }
 
+/** @typedef {Pick<Receipt | import("./formats.js").RangeReceipt, "proposal" | "entry">} Decision */
+
 /**
  * Checks the changes against the epoch and the entry, and returns the highest of their thresholds.
  *
  * @param {Epoch} epoch
- * @param {Receipt} receipt
+ * @param {Decision} decision
  */
 export function verifyChanges(epoch, { proposal, entry }) {
   checkProof(
@@ -84,16 +86,16 @@ export function verifyChanges(epoch, { proposal, entry }) {
   return Math.max(...thresholdPercents);
 }
 
-/** @param {Receipt["entry"]} entry */
-function listKeyVersions(entry) {
-  return [entry.key_version, ...("further_key_versions" in entry ? entry.further_key_versions : [])];
+/** @param {Decision["entry"]} entry */
+export function listKeyVersions(entry) {
+  return [entry.key_version, ...(("further_key_versions" in entry && entry.further_key_versions) || [])];
 }
 
 /**
  * Returns what was proposed, by whom, and the times of the decision. With several changes, `type`,
  * `key` and `value` are null.
  *
- * @param {Receipt} receipt
+ * @param {Decision} decision
  */
 export function describeDecision({ proposal, entry }) {
   const keyVersions = listKeyVersions(entry);

@@ -1,100 +1,40 @@
-import { CHOICES } from "./codec.js";
-import { hashHeader, verifyEpochChain } from "./epoch.js";
+// The receipts of rules versions 1 to 3.
+import { CHOICE_NAMES, verifyOpening, verifyOutcome } from "./decision.js";
+import { getTrustedEpochNumber, requireTrusted, verifyEpochChain } from "./epoch.js";
 import { checkEqual, checkProof } from "./errors.js";
-import { DECISION_ENTRY, expandChoices, hashTagged } from "./formats.js";
-import { describeHead } from "./head.js";
-import { computeRoot } from "./merkle.js";
-import { computeProposalId, describeDecision, verifyChanges, verifyMemberSignatures } from "./proposal.js";
-import { sumWeights } from "./snapshot.js";
+import { expandChoices } from "./formats.js";
+import { BLANK } from "./range-choices.js";
+import { RANGE_RULES_VERSION } from "./snapshot.js";
 
 /** @import { Epoch } from "./epoch.js" */
 /** @import { Node, Receipt } from "./formats.js" */
 /** @import { Genesis } from "./genesis.js" */
-
-const BLANK = "-";
-/** @type {Record<string, string>} */
-const CHOICE_NAMES = { [BLANK]: "blank", y: "yes", n: "no", a: "abstain" };
 
 /**
  * @param {Genesis} genesis
  * @param {Receipt} receipt
  */
 export function verifyReceipt(genesis, receipt) {
-  const { proposal, entry, opening_header, head } = receipt;
+  const { proposal, entry, opening_header } = receipt;
   const lateEpochNumbers = (receipt.late_ballots ?? []).map((late) => late.epoch);
   const getEpoch = verifyEpochChain(genesis, receipt, entry.epoch, ...lateEpochNumbers);
   const epoch = getEpoch(entry.epoch);
-
-  const ledgerRoot = computeRoot(
-    "inclusion_path",
-    DECISION_ENTRY.encode(entry),
-    entry.index,
-    head.ledger_size,
-    receipt.inclusion_path,
-  );
-  checkProof(ledgerRoot === head.ledger_root, "entry and inclusion_path do not lead to head.ledger_root");
-  checkEqual("the ID of proposal", computeProposalId(proposal), entry.proposal_id);
-  verifyMemberSignatures(genesis, [proposal]);
-
-  checkEqual("the hash of opening_header", hashHeader(opening_header), entry.opening_hash);
-  const isCarried = epoch.rulesVersion > 1 && opening_header.epoch < entry.epoch;
-  if (!isCarried) {
+  checkProof(epoch.rulesVersion < RANGE_RULES_VERSION, "a receipt of rules version 4 must have range records");
+  if (epoch.rulesVersion > 1 && opening_header.epoch < entry.epoch) {
+    requireTrusted(genesis, entry.epoch, "the snapshot of a carried proposal");
+  } else {
     checkEqual("opening_header.epoch", opening_header.epoch, entry.epoch);
     checkEqual("opening_header.snapshot_hash", opening_header.snapshot_hash, epoch.snapshotHash);
   }
-  const batchRoot = computeRoot(
-    "batch_path",
-    entry.proposal_id,
-    entry.position,
-    opening_header.batch_size,
-    receipt.batch_path,
-  );
-  checkProof(
-    batchRoot === opening_header.batch_root,
-    "proposal_id and batch_path do not lead to opening_header.batch_root",
-  );
-
-  const column = verifyBallots(epoch, receipt);
-  const thresholdPercent = verifyChanges(epoch, receipt);
-  const requiredWeight = epoch.computeRequiredWeight(thresholdPercent);
+  verifyOpening(genesis, receipt);
   checkProof(
     epoch.rulesVersion === 1 || entry.outcome === "expired" || entry.timestamp_ms <= proposal.deadline_ms,
     `entry.timestamp_ms ${entry.timestamp_ms} is after deadline_ms ${proposal.deadline_ms}, so the outcome must be expired`,
   );
-  const isJustified = {
-    passed: entry.yes_weight >= requiredWeight,
-    superseded: entry.yes_weight >= requiredWeight,
-    rejected: epoch.totalWeight - entry.no_weight - entry.abstain_weight < requiredWeight,
-    expired: entry.timestamp_ms > proposal.deadline_ms,
-    withdrawn: true,
-  }[entry.outcome];
-  checkProof(
-    isJustified,
-    `the ballots and the deadline do not justify the outcome ${entry.outcome}; required_weight is ${requiredWeight}`,
-  );
-  const lateChoiceByNode = verifyLateBallots(getEpoch, receipt);
-
-  return {
-    kind: /** @type {const} */ ("receipt"),
-    proposal_id: entry.proposal_id,
-    outcome: entry.outcome,
-    ledger_index: entry.index,
-    epoch: entry.epoch,
-    yes_weight: entry.yes_weight,
-    no_weight: entry.no_weight,
-    abstain_weight: entry.abstain_weight,
-    required_weight: requiredWeight,
-    total_weight: epoch.totalWeight,
-    reason: entry.reason,
-    key_version: entry.key_version,
-    threshold_percent: thresholdPercent,
-    ...describeDecision(receipt),
-    ...describeHead(head),
-    votes: epoch.snapshot.nodes.map(({ node_id, member_id, weight }, index) => {
-      const late_choice = (column[index] === BLANK && lateChoiceByNode.get(`${node_id} ${member_id}`)) || null;
-      return { node_id, member_id, weight, choice: CHOICE_NAMES[column[index]], late_choice };
-    }),
-  };
+  const column = verifyBallots(epoch, receipt);
+  const lateChoiceByNode = verifyLateBallots(getEpoch, receipt, getTrustedEpochNumber(genesis));
+  const lateChoiceNames = epoch.snapshot.nodes.map((node) => lateChoiceByNode.get(`${node.node_id} ${node.member_id}`));
+  return verifyOutcome(epoch, receipt, column, lateChoiceNames);
 }
 
 /**
@@ -102,26 +42,16 @@ export function verifyReceipt(genesis, receipt) {
  * @param {Receipt} receipt
  */
 function verifyBallots(epoch, receipt) {
-  const { ballots, entry } = receipt;
   /** @type {Map<Node, string>} */
   const choiceByNode = new Map();
-  ballots.forEach((ballot, index) => {
+  receipt.ballots.forEach((ballot, index) => {
     const path = `ballots[${index}]`;
     const { choice, signers } = verifyBallot(path, epoch, ballot, receipt);
     const newSigners = signers.filter((node) => !choiceByNode.has(node));
     checkProof(newSigners.length > 0, `${path} has no signer that is not counted already`);
     for (const node of newSigners) choiceByNode.set(node, choice);
   });
-
-  const { nodes } = epoch.snapshot;
-  const column = nodes.map((node) => choiceByNode.get(node) ?? BLANK).join("");
-  checkEqual("the hash of the counted ballots", hashTagged("ballots", CHOICES.encode(column)), entry.ballots_hash);
-  /** @param {string} choice */
-  const countWeight = (choice) => sumWeights(nodes.filter((node) => choiceByNode.get(node) === choice));
-  checkEqual("entry.yes_weight", entry.yes_weight, countWeight("y"));
-  checkEqual("entry.no_weight", entry.no_weight, countWeight("n"));
-  checkEqual("entry.abstain_weight", entry.abstain_weight, countWeight("a"));
-  return column;
+  return epoch.snapshot.nodes.map((node) => choiceByNode.get(node) ?? BLANK).join("");
 }
 
 /**
@@ -150,8 +80,9 @@ function verifyBallot(path, epoch, ballot, { entry, opening_header }) {
  *
  * @param {(epochNumber: number) => Epoch} getEpoch
  * @param {Receipt} receipt
+ * @param {number} trustedEpochNumber the ballots of earlier epochs are checked and omitted
  */
-function verifyLateBallots(getEpoch, receipt) {
+function verifyLateBallots(getEpoch, receipt, trustedEpochNumber) {
   /** @type {Map<string, string>} */
   const choiceByNode = new Map();
   receipt.late_ballots?.forEach((late, index) => {
@@ -168,6 +99,7 @@ function verifyLateBallots(getEpoch, receipt) {
       const result = verifyBallot(path, epoch, late.ballot, receipt);
       [choiceName, signers] = [CHOICE_NAMES[result.choice], result.signers];
     }
+    if (late.epoch < trustedEpochNumber) return;
     for (const { node_id, member_id } of signers) {
       const key = `${node_id} ${member_id}`;
       choiceByNode.set(key, choiceByNode.get(key) ?? choiceName);

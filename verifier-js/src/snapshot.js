@@ -1,8 +1,18 @@
 import { checkProof } from "./errors.js";
-import { CHARTER, hashTagged, MAX_NODE_COUNT, MAX_TYPE_COUNT, MEMBERSHIP, NODE, QUOTAS } from "./formats.js";
+import {
+  CHARTER,
+  hashTagged,
+  MAX_NODE_COUNT,
+  MAX_TYPE_COUNT,
+  MEMBERSHIP,
+  NODE,
+  QUOTAS,
+  VOTER_TABLE,
+} from "./formats.js";
 
-/** @import { Change, Charter, Node, Snapshot } from "./formats.js" */
+/** @import { Change, Charter, Node, Snapshot, VoterTable } from "./formats.js" */
 
+export const RANGE_RULES_VERSION = 4;
 const MAX_WEIGHT = 10_000;
 const ADDRESS = /^(?:[A-Za-z0-9._-]+|\[[0-9A-Fa-f]*:[0-9A-Fa-f:.]+\]):([1-9][0-9]{0,4})$/;
 
@@ -37,8 +47,53 @@ export function sumWeights(nodes) {
 
 /** @param {Snapshot} snapshot */
 export function encodeSnapshot(snapshot) {
-  const prefix = snapshot.charter ? (0x80 + snapshot.rulesVersion).toString(16) + CHARTER.encode(snapshot.charter) : "";
+  const { rulesVersion, charter, voters } = snapshot;
+  const table = voters ? "7f" + VOTER_TABLE.encode(voters) : "";
+  const prefix = charter ? (0x80 + rulesVersion).toString(16) + table + CHARTER.encode(charter) : "";
   return prefix + MEMBERSHIP.encode(snapshot);
+}
+
+/**
+ * @param {Snapshot} snapshot
+ * @returns {VoterTable}
+ */
+export function getVoterTable({ voters, nodes }) {
+  return voters ?? { numbers: nodes.map((_, index) => index), nextNumber: nodes.length };
+}
+
+/** @param {VoterTable} table */
+function isDefaultTable({ numbers, nextNumber }) {
+  return nextNumber === numbers.length && numbers.every((number, index) => number === index);
+}
+
+/**
+ * Returns the valid snapshot of a parsed JSON form.
+ *
+ * @param {import("./codec.js").ValueOf<typeof import("./formats.js").SNAPSHOT>} form
+ * @returns {Snapshot}
+ */
+export function createSnapshot(form) {
+  /** @type {Snapshot} */
+  const snapshot = {
+    rulesVersion: "rules_version" in form ? form.rules_version : 1,
+    charter: "quotas" in form ? { types: sortById(form.types, "name"), quotas: form.quotas } : undefined,
+    epoch: form.epoch,
+    members: sortById(form.members, "member_id"),
+    nodes: sortById(form.nodes, "node_id"),
+  };
+  if ("next_voter_number" in form) {
+    const numbers = sortById(form.nodes, "node_id").map((node) => node.voter_number);
+    snapshot.voters = { numbers, nextNumber: form.next_voter_number };
+    checkDistinct("voter_number", numbers.map(String));
+    checkProof(
+      form.rules_version >= RANGE_RULES_VERSION &&
+        !isDefaultTable(snapshot.voters) &&
+        numbers.every((number) => number < form.next_voter_number),
+      "voter numbers need rules_version 4, must be below next_voter_number, and must be omitted if they are the default",
+    );
+  }
+  validateSnapshot(snapshot);
+  return snapshot;
 }
 
 /** @param {Snapshot} snapshot */
@@ -130,22 +185,49 @@ export function applyChanges(snapshot, changes) {
   const draft = createDraft(snapshot);
   // A list is the difference if each change has an effect, and its (section, ID) keys strictly increase.
   let previousKey = "";
+  /** @type {Set<string>} */
+  const removedIds = new Set();
   for (const change of changes) {
     const key = getSortKey(change);
     const subject = key.slice(2);
-    checkProof(key > previousKey, `the change of ${subject} is repeated or out of order`);
-    previousKey = key;
+    // From version 4 on, an ID that passes to another voter is removed and then put.
+    const isSuccessor =
+      snapshot.rulesVersion >= RANGE_RULES_VERSION &&
+      change.kind === "put_node" &&
+      removedIds.has(change.node_id) &&
+      key === previousKey;
+    if (change.kind === "remove_node") removedIds.add(change.node_id);
+    checkProof(key > previousKey || isSuccessor, `the change of ${subject} is repeated or out of order`);
+    previousKey = isSuccessor ? `${key} successor` : key;
     checkProof(applyChange(draft, change), `${change.kind} of ${subject} is not the difference of the snapshots`);
   }
   const { rulesVersion, types, quotas, members, nodes } = draft;
   checkProof(!quotas === (types.size === 0), "a charter needs both types and quotas");
+  const sortedNodes = sortById(nodes.values(), "node_id");
   return {
     rulesVersion,
+    voters: snapshot.rulesVersion >= RANGE_RULES_VERSION ? numberVoters(snapshot, sortedNodes, removedIds) : undefined,
     charter: quotas && { types: sortById(types.values(), "name"), quotas },
     epoch: snapshot.epoch + 1,
     members: sortById(members.values(), "member_id"),
-    nodes: sortById(nodes.values(), "node_id"),
+    nodes: sortedNodes,
   };
+}
+
+/**
+ * Gives the nodes that a boundary admits the next voter numbers, in the order of their IDs.
+ *
+ * @param {Snapshot} closed
+ * @param {Node[]} nodes those of the next epoch
+ * @param {Set<string>} removedIds
+ */
+function numberVoters(closed, nodes, removedIds) {
+  const table = getVoterTable(closed);
+  const numberById = new Map(closed.nodes.map((node, index) => [node.node_id, table.numbers[index]]));
+  for (const nodeId of removedIds) numberById.delete(nodeId);
+  let { nextNumber } = table;
+  const numbers = nodes.map((node) => numberById.get(node.node_id) ?? nextNumber++);
+  return isDefaultTable({ numbers, nextNumber }) ? undefined : { numbers, nextNumber };
 }
 
 /**

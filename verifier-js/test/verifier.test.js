@@ -4,7 +4,7 @@ import { BASIC_PROPOSAL, DECISION_ENTRY, EVIDENCE, HEADER } from "../src/formats
 import { MissingProofError } from "../src/errors.js";
 import { FormatError, parseGenesis, UnsupportedRulesError, VerificationError, verifyProof } from "../src/index.js";
 import { applyChanges, encodeSnapshot } from "../src/snapshot.js";
-import { readJsonVector, readVector } from "./vectors.js";
+import { alterEachScalar, readJsonVector, readVector } from "./vectors.js";
 
 const genesis = parseGenesis(readVector("genesis.json"));
 
@@ -57,26 +57,6 @@ test("reproduces the intermediate encodings", () => {
     expected.evidence_double_notarize,
   );
 });
-
-/**
- * Yields once for each scalar of `parent`, while that scalar is altered.
- *
- * @param {any} parent
- * @param {string} parentPath
- * @returns {Generator<string>}
- */
-function* alterEachScalar(parent, parentPath) {
-  for (const [name, value] of Object.entries(parent)) {
-    const path = `${parentPath}.${name}`;
-    if (typeof value === "object") {
-      yield* alterEachScalar(value, path);
-      continue;
-    }
-    parent[name] = typeof value === "number" ? value + 1 : value.slice(0, -1) + (value.endsWith("a") ? "b" : "a");
-    yield path;
-    parent[name] = value;
-  }
-}
 
 for (const file of [
   "valid/receipt-epoch-2.json",

@@ -1,11 +1,9 @@
 package coop.cirrane.cli.proof;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static coop.cirrane.core.api.TransitionPages.getClosedEpoch;
 import static coop.cirrane.core.receipt.VerificationException.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
@@ -22,24 +20,26 @@ import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
-import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.json.HeadDocuments;
 import coop.cirrane.core.json.Json;
+import coop.cirrane.core.receipt.ConflictProof;
 import coop.cirrane.core.receipt.ConsistencyProof;
 import coop.cirrane.core.receipt.EpochChain;
 import coop.cirrane.core.receipt.EvidenceProof;
+import coop.cirrane.core.receipt.ProofBase;
+import coop.cirrane.core.receipt.RangeReceipt;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.core.receipt.VerificationException;
+import coop.cirrane.core.receipt.VerifiedRangeReceipt;
 import coop.cirrane.core.receipt.VerifiedReceipt;
 import coop.cirrane.crypto.NativeSignatureScheme;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
@@ -99,7 +99,8 @@ public final class VerifyCommand implements Callable<Integer> {
   @Option(
       names = "--transitions",
       paramLabel = "FILE",
-      description = "For a head without transitions: any proof of its epoch or a later one.")
+      description =
+          "For a head or a receipt that lacks transitions: any proof of its epoch or a later one.")
   private @Nullable Path transitionsFile;
 
   @Option(
@@ -129,9 +130,7 @@ public final class VerifyCommand implements Callable<Integer> {
 
   private @Nullable EpochChain givenChain;
   private @Nullable ConsistencyProof link;
-
-  /** The transitions of each file, which a head without its own can use. */
-  private final List<List<EpochTransition>> transitionLists = new ArrayList<>();
+  private final SharedTransitions sharedTransitions = new SharedTransitions();
 
   @Override
   public Integer call() throws IOException {
@@ -168,46 +167,25 @@ public final class VerifyCommand implements Callable<Integer> {
   private void readOtherFiles() throws IOException {
     if (headFile != null) {
       givenChain = HeadFiles.read(headFile);
-      transitionLists.add(givenChain.transitions());
+      sharedTransitions.addLast(givenChain.transitions());
     }
     if (consistencyFile != null) {
       link = ProofFiles.read(consistencyFile, ConsistencyProof.class);
-      transitionLists.add(link.transitions());
+      sharedTransitions.addLast(link.transitions());
     }
     if (transitionsFile != null) {
-      transitionLists.add(HeadFiles.readTransitions(transitionsFile));
+      sharedTransitions.addLast(HeadFiles.readTransitions(transitionsFile));
     }
-  }
-
-  /** Gives a head without transitions those of another file. Release 0.1.0 saved heads so. */
-  private EpochChain completeChain(EpochChain chain) {
-    long epoch = chain.head().header().epoch();
-    return chain.transitions().isEmpty()
-        ? new EpochChain(
-            chain.head(),
-            findTransitionsTo(epoch, snapshotFile == null ? 0 : epoch, transitionLists))
-        : chain;
-  }
-
-  /**
-   * Returns the transitions to {@code epoch} of the first list that reaches it from {@code
-   * maxFirstEpoch} or earlier, or none.
-   */
-  private static List<EpochTransition> findTransitionsTo(
-      long epoch, long maxFirstEpoch, List<List<EpochTransition>> lists) {
-    return lists.stream()
-        .map(list -> list.stream().takeWhile(item -> getClosedEpoch(item) < epoch).toList())
-        .filter(
-            list ->
-                !list.isEmpty()
-                    && getClosedEpoch(list.getFirst()) <= maxFirstEpoch
-                    && getClosedEpoch(list.getLast()) == epoch - 1)
-        .findFirst()
-        .orElse(List.of());
   }
 
   private ReceiptVerifier verifyDocument(Genesis genesis, JsonNode document, ObjectNode result)
       throws IOException {
+    if (document.has("records")) {
+      return verifyRangeReceipt(genesis, parseProof(document, RangeReceipt.class), result);
+    }
+    if (document.has("evidence") && document.has("entry")) {
+      return verifyConflict(genesis, parseProof(document, ConflictProof.class), result);
+    }
     if (document.has("evidence")) {
       checkArgument(headFile == null, "--head does not apply to evidence, which %s holds", file);
       EvidenceProof proof = parseProof(document, EvidenceProof.class);
@@ -248,15 +226,18 @@ public final class VerifyCommand implements Callable<Integer> {
           || list.entries().stream().anyMatch(item -> item.entry() == null)) {
         throw new VerificationException("an entry, proof.head or proof.transitions is missing");
       }
-      ReceiptVerifier verifier =
-          verifyChain(genesis, new EpochChain(proof.head(), proof.transitions()), result);
+      ReceiptVerifier verifier = createVerifier(genesis, proof.transitions());
+      verifyChain(verifier, new EpochChain(proof.head(), proof.transitions()), result);
       list.checkEntries(NativeSignatureScheme.INSTANCE, genesis.ledgerId(), proof.head().header());
-      result.put("entry_count", list.entries().size());
-      addOffenses(result, list);
+      result.setAll(
+          OffenseFormat.describeEntries(Lists.transform(list.entries(), ProvenEntry::entry)));
       return verifier;
     }
     if (!document.has("proposal") && !document.has("entry")) {
-      return verifyChain(genesis, completeChain(parseChain(document)), result);
+      EpochChain chain = parseChain(document);
+      ReceiptVerifier verifier = createVerifier(genesis, chain.transitions());
+      verifyChain(verifier, sharedTransitions.completeChain(chain, verifier), result);
+      return verifier;
     }
     ReceiptFile receiptFile = parseProof(document, ReceiptFile::parse);
     Receipt receipt = receiptFile.receipt();
@@ -279,21 +260,32 @@ public final class VerifyCommand implements Callable<Integer> {
     return verifier;
   }
 
-  private static void addOffenses(ObjectNode result, EntryList list) {
-    ArrayNode offenders = result.putArray("offenders");
-    ArrayNode offenses = result.putArray("offenses");
-    for (ProvenEntry item : list.entries()) {
-      if (item.entry().content() instanceof Entry.Offense offense) {
-        offenses
-            .addObject()
-            .put("ledger_index", item.entry().index())
-            .put("node_id", offense.nodeId())
-            .put("offense_kind", Json.toName(offense.kind()))
-            .put("offense_epoch", offense.offenseEpoch())
-            .put("evidence_hash", offense.evidenceHash().toHex());
-      }
+  private ReceiptVerifier verifyRangeReceipt(
+      Genesis genesis, RangeReceipt receipt, ObjectNode result) throws IOException {
+    ReceiptVerifier verifier = createVerifier(genesis, receipt.base().transitions());
+    ProofBase base =
+        sharedTransitions.completeBase(receipt.base(), verifier, receipt.openingHeader().epoch());
+    VerifiedRangeReceipt verified = verifier.verify(receipt.withBase(base));
+    result.setAll(ReceiptFormat.describeDecision(genesis, verified));
+    addHead(result, base.head());
+    checkGivenHead(verifier, new EpochChain(base.head(), base.transitions()), result);
+    if (printsVotes) {
+      result.set("votes", ReceiptFormat.listVotes(verified, verified.allChoicesByNode()));
     }
-    offenses.findValues("node_id").stream().distinct().forEach(offenders::add);
+    return verifier;
+  }
+
+  private ReceiptVerifier verifyConflict(Genesis genesis, ConflictProof proof, ObjectNode result)
+      throws IOException {
+    ReceiptVerifier verifier = createVerifier(genesis, proof.base().transitions());
+    ProofBase base =
+        sharedTransitions.completeBase(
+            proof.base(), verifier, proof.base().head().header().epoch());
+    verifier.verify(proof.withBase(base));
+    checkGivenHead(verifier, new EpochChain(base.head(), base.transitions()), result);
+    result.setAll(describeHead(base.head()));
+    result.setAll(OffenseFormat.describeEntries(List.of(proof.entry())));
+    return verifier;
   }
 
   /** Names the latest head whose ledger is shown to hold what the file proves. */
@@ -316,13 +308,10 @@ public final class VerifyCommand implements Callable<Integer> {
         .put("epoch", header.epoch());
   }
 
-  private ReceiptVerifier verifyChain(Genesis genesis, EpochChain chain, ObjectNode result)
-      throws IOException {
-    ReceiptVerifier verifier = createVerifier(genesis, chain.transitions());
+  private void verifyChain(ReceiptVerifier verifier, EpochChain chain, ObjectNode result) {
     verifyHead(verifier, chain.head(), chain.transitions());
     checkGivenHead(verifier, chain, result);
     result.setAll(describeHead(chain.head()));
-    return verifier;
   }
 
   /** A head without any transitions may be genuine, so it gets no verdict in an unknown epoch. */
@@ -387,9 +376,7 @@ public final class VerifyCommand implements Callable<Integer> {
         snapshotFile != null
             ? ProofFiles.read(snapshotFile, Snapshot.class)
             : genesisVerifier
-                .verifyTransitions(
-                    findTransitionsTo(
-                        head.header().epoch(), 0, List.of(transitions, trusted.transitions())))
+                .verifyTransitions(sharedTransitions.getTransitionsTo(trusted, transitions))
                 .snapshot();
     ReceiptVerifier verifier =
         new ReceiptVerifier(NativeSignatureScheme.INSTANCE, new Epoch(genesis, snapshot));
@@ -412,8 +399,8 @@ public final class VerifyCommand implements Callable<Integer> {
     if (givenChain == null) {
       return;
     }
-    transitionLists.addFirst(provedChain.transitions());
-    EpochChain given = completeChain(givenChain);
+    sharedTransitions.addFirst(provedChain.transitions());
+    EpochChain given = sharedTransitions.completeChain(givenChain, verifier);
     BlockHeader proved = provedChain.head().header();
     BlockHeader header = given.head().header();
     verifyHead(verifier, given.head(), given.transitions());

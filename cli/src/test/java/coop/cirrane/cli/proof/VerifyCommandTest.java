@@ -29,25 +29,41 @@ class VerifyCommandTest {
   /** The tests of verifier-js run the same cases. */
   @TestFactory
   Stream<DynamicTest> agreesWithTheCommandVectors() throws IOException {
-    return DynamicTest.stream(
-        Json.readFile(VECTORS.resolve("commands.json"), JsonNode.class).valueStream(),
-        testCase -> testCase.get("description").asText(),
-        VerifyCommandTest::checkCommandVector);
+    return listCommandVectors(VECTORS);
   }
 
-  private static void checkCommandVector(JsonNode testCase) {
+  @TestFactory
+  Stream<DynamicTest> agreesWithTheVectorsOfRulesVersion4() throws IOException {
+    return listCommandVectors(VECTORS.resolve("version-4"));
+  }
+
+  private static Stream<DynamicTest> listCommandVectors(Path directory) throws IOException {
+    return DynamicTest.stream(
+        Json.readFile(directory.resolve("commands.json"), JsonNode.class).valueStream(),
+        testCase -> testCase.get("description").asText(),
+        testCase -> checkCommandVector(directory, testCase));
+  }
+
+  private static void checkCommandVector(Path directory, JsonNode testCase) {
     List<String> arguments =
         testCase
             .get("arguments")
             .valueStream()
             .map(JsonNode::asText)
-            .map(word -> word.startsWith("--") ? word : VECTORS.resolve(word).toString())
+            .map(word -> word.startsWith("--") ? word : directory.resolve(word).toString())
             .toList();
     JsonNode result =
-        CommandResult.runCommand("verify", "--genesis", VECTORS.resolve("genesis.json"), arguments)
+        CommandResult.runCommand(
+                "verify", "--genesis", directory.resolve("genesis.json"), arguments)
             .assertExitCode(testCase.get("exit_code").intValue());
-    assertEquals(
-        testCase.path("late_choices").valueStream().toList(), result.findValues("late_choice"));
+    if (testCase.has("output")) {
+      testCase
+          .get("output")
+          .forEachEntry((pointer, value) -> assertEquals(value, result.at(pointer), pointer));
+    } else {
+      assertEquals(
+          testCase.path("late_choices").valueStream().toList(), result.findValues("late_choice"));
+    }
   }
 
   @Test

@@ -185,6 +185,9 @@ final class RangeChain implements ChainSource {
     records.add(record);
     int[] nodeIndexes = record.attestation().listNodeIndexes(epoch().snapshot());
     for (Map.Entry<Long, Choice> ballot : record.choices().toMap().entrySet()) {
+      if (ballot.getKey() >= tallies.size()) {
+        break;
+      }
       Tally tally = tallies.get(ballot.getKey().intValue());
       for (int nodeIndex : nodeIndexes) {
         int voterNumber = epoch().snapshot().getVoterNumber(nodeIndex);
