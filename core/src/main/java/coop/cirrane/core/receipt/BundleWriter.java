@@ -50,8 +50,19 @@ public final class BundleWriter {
     final SortedMap<Integer, byte[]> itemsByPosition = new TreeMap<>();
     final NavigableSet<Long> anchorHeights = new TreeSet<>();
 
+    /** Some of {@link #anchorHeights}, by their low bits. Hundreds of records share each. */
+    private final long[] recentHeights = new long[128];
+
     Group(BlockHeader opening) {
       this.opening = opening;
+    }
+
+    void addAnchor(long height) {
+      int slot = (int) height & (recentHeights.length - 1);
+      if (recentHeights[slot] != height) {
+        recentHeights[slot] = height;
+        anchorHeights.add(height);
+      }
     }
   }
 
@@ -103,7 +114,7 @@ public final class BundleWriter {
           groups.computeIfAbsent(selection.opening.height(), _ -> new Group(selection.opening));
       byte[] item = encodeItem(selection, header.epoch());
       group.itemsByPosition.put(selection.decision().position(), item);
-      addAnchorsAndEpochs(selection, group.anchorHeights, epochNumbers);
+      addAnchorsAndEpochs(selection, group, epochNumbers);
       entryIndexes.add(selection.entry.index());
       itemBytes += item.length;
     }
@@ -122,19 +133,15 @@ public final class BundleWriter {
   }
 
   private static void addAnchorsAndEpochs(
-      RecordSelection selection, Set<Long> anchorHeights, Set<Long> epochNumbers) {
+      RecordSelection selection, Group group, Set<Long> epochNumbers) {
     long previousEpoch = selection.getWeightEpoch();
-    long previousHeight = 0;
     epochNumbers.add(previousEpoch);
     for (RecordSelection.Reference reference : selection.records) {
       if (reference.block().header().epoch() != previousEpoch) {
         previousEpoch = reference.block().header().epoch();
         epochNumbers.add(previousEpoch);
       }
-      if (reference.record().anchor().height() != previousHeight) {
-        previousHeight = reference.record().anchor().height();
-        anchorHeights.add(previousHeight);
-      }
+      group.addAnchor(reference.block().getAnchorHeight(reference.recordIndex()));
     }
   }
 

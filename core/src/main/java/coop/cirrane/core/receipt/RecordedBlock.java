@@ -29,6 +29,7 @@ public final class RecordedBlock {
   private final BlockHeader header;
   private final List<RangeRecord> records;
   private final int[][] signerIndexes;
+  private final long[] anchorHeights;
   private int searchCount;
   private @Nullable WordIndex index;
 
@@ -89,6 +90,7 @@ public final class RecordedBlock {
         header.epoch());
     this.header = header;
     this.records = List.copyOf(records);
+    anchorHeights = records.stream().mapToLong(record -> record.anchor().height()).toArray();
     signerIndexes = new int[records.size()][];
     Arrays.setAll(signerIndexes, item -> records.get(item).attestation().listNodeIndexes(snapshot));
   }
@@ -99,6 +101,10 @@ public final class RecordedBlock {
 
   List<RangeRecord> records() {
     return records;
+  }
+
+  long getAnchorHeight(int recordIndex) {
+    return anchorHeights[recordIndex];
   }
 
   int[] getSignerIndexes(int recordIndex) {

@@ -1,5 +1,7 @@
 package coop.cirrane.core.receipt;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.RulesVersion;
@@ -30,6 +32,7 @@ class RangeReceiptBenchmark {
   @ParameterizedTest
   @EnumSource
   void measureReceipts(RangeTraffic.Pattern pattern) {
+    assumeTrue(pattern.name().contains(System.getProperty("cirrane.pattern", "")));
     int[] weights =
         IntStream.range(0, 600).map(index -> (int) (9_000 / Math.pow(index + 1, 0.85))).toArray();
     var chain =

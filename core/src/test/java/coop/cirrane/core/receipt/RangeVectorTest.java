@@ -40,7 +40,8 @@ class RangeVectorTest {
   }
 
   /**
-   * The edits that leave a valid proof omit or repeat records, or omit the way to a known epoch.
+   * The edits that leave a valid proof omit or repeat a record, omit the way to a known epoch, or
+   * name another epoch with the same keys.
    */
   @ParameterizedTest
   @ValueSource(
@@ -76,7 +77,8 @@ class RangeVectorTest {
 
     acceptedEdits.removeIf(
         edit ->
-            edit.matches("remove /late_records/\\d+|repeat /records/\\d+|remove /transitions/0"));
+            edit.matches(
+                "remove /late_records/\\d+|repeat /records/\\d+|remove /transitions/0|set /recorded/epoch to 2"));
     assertEquals(List.of(), acceptedEdits);
   }
 }

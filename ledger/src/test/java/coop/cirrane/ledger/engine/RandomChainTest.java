@@ -120,6 +120,9 @@ class RandomChainTest {
                 Entry.Offense.class,
                 Entry.EpochChange.class)),
         "the run reached only " + seen);
+    assertEquals(
+        chain.store().listEntries().size() - chain.getState().epoch().number(),
+        EngineProofs.verifyAll(chain));
   }
 
   private void executeAbandonedBlocks() {

@@ -127,6 +127,7 @@ class UpgradeToVersion4Test {
             decision.position(),
             decision.keyVersion(),
             decision.count().orElseThrow().previousIndexes()));
+    assertEquals(1, EngineProofs.verifyAll(chain));
   }
 
   @Test

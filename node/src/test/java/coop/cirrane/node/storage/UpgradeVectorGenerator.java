@@ -9,7 +9,9 @@ import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.ChainSegment;
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
@@ -116,10 +118,20 @@ final class UpgradeVectorGenerator {
     addReusedIdCase();
     addChoiceConflicts();
 
-    chain.installRelease(RulesVersion.LATEST_VERIFIED + 1);
     changeCharter("rules_version", "{\"rules_version\":5}");
-    chain.commitEmptyBlock();
-    addFile("later-version.json", getEpochChain());
+    addFile("later-version.json", signHeadOfNextEpoch(getEpochChain()));
+  }
+
+  /** No software executes a block of that epoch, so its head repeats the closing header. */
+  private EpochChain signHeadOfNextEpoch(EpochChain closed) {
+    Epoch epoch = chain.ledger().getFinalizedState().epoch();
+    ObjectNode fields = Json.MAPPER.valueToTree(closed.head().header());
+    fields.put("epoch", epoch.number()).put("snapshot_hash", epoch.snapshot().hash().toHex());
+    List<EpochTransition> transitions = new ArrayList<>(closed.transitions());
+    transitions.add(chain.store().findTransition(epoch.number() - 1).orElseThrow());
+    return new EpochChain(
+        chain.network().signHead(epoch, Json.parse(Json.toBytes(fields), BlockHeader.class)),
+        transitions);
   }
 
   private void addReusedIdCase() {
