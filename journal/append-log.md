@@ -48,7 +48,7 @@ One append and its syncs on ext4, as p50 / p99 in ms. Each run has 1,200 appends
 An append occupies at least 8 KiB until its log is replaced or pruned. With the zeros that extend a file it writes 16 KiB, where a page and its copy took 12 KiB.
 
 The first version overlooked how often the claims are synced. On four nodes at 65 blocks a second, a node's claims reached 163 MB, against 3.6 MB with `12e01976`.
-A claim file is now rewritten when it exceeds 8 MiB plus four times its chunks. Fewer syncs were rejected, since a claim that waits in memory is lost in a kill.
+A claim file is now rewritten when it exceeds 8 MiB plus four times its chunks, and the last 80 s of the same run peaked at 26 MB. Fewer syncs were rejected, since a claim that waits in memory is lost in a kill.
 
 ## The segments stay unpadded
 
