@@ -183,6 +183,7 @@ final class EpochInstance {
         ? new RecordInputPipeline(
             context,
             tree,
+            shared.blockClock,
             disseminator,
             outbox,
             recordSender,
@@ -464,6 +465,7 @@ final class EpochInstance {
   boolean executeNextBlock() {
     Optional<PendingBlock> next = tree.executeNext();
     next.ifPresent(this::onExecuted);
+    next.ifPresent(_ -> parts.onBlockExecuted());
     return next.isPresent();
   }
 

@@ -1,9 +1,10 @@
 package coop.cirrane.consensus.dissemination;
 
+import com.google.common.collect.Lists;
 import coop.cirrane.consensus.dissemination.PartStore.HeldPart;
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.protocol.BlockOutline;
 import coop.cirrane.consensus.protocol.BlockPart;
-import coop.cirrane.consensus.protocol.CompactBlock;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.PartId;
 import coop.cirrane.core.block.Block;
@@ -33,9 +34,10 @@ final class BlockAssembly {
   private static final int MAX_UNUSED_PART_BYTES = 256 << 10;
 
   final BlockPart part;
-  final CompactBlock compact;
+  final BlockOutline outline;
 
   private final EpochContext context;
+  private final PartFormat format;
   private final PartStore store;
 
   /** By missing part, the nodes that have requested it. */
@@ -45,12 +47,18 @@ final class BlockAssembly {
   private final BitSet unservedRecipients = new BitSet();
   private boolean isRepairing;
 
-  BlockAssembly(EpochContext context, PartStore store, BlockPart part, CompactBlock compact) {
+  BlockAssembly(
+      EpochContext context,
+      PartFormat format,
+      PartStore store,
+      BlockPart part,
+      BlockOutline outline) {
     this.context = context;
+    this.format = format;
     this.store = store;
     this.part = part;
-    this.compact = compact;
-    for (PartId id : compact.partIds()) {
+    this.outline = outline;
+    for (PartId id : outline.partIds()) {
       if (store.findPart(id) == null) {
         requestersByMissingId.put(id, new BitSet());
       }
@@ -90,7 +98,7 @@ final class BlockAssembly {
   /** Returns how long ago the first part arrived that was sent after all missing ones. */
   private long computeGapAgeMs() {
     long ageMs = 0;
-    for (PartId id : compact.partIds().reversed()) {
+    for (PartId id : outline.partIds().reversed()) {
       HeldPart held = store.findPart(id);
       if (held == null) {
         break;
@@ -107,7 +115,7 @@ final class BlockAssembly {
           new Message.PartRequest(
               context.getEpochNumber(),
               part.id().view(),
-              compact.partIds().stream().filter(requestersByMissingId::containsKey).toList()));
+              outline.partIds().stream().filter(requestersByMissingId::containsKey).toList()));
     }
   }
 
@@ -117,7 +125,7 @@ final class BlockAssembly {
       return;
     }
     unservedRecipients.clear(senderIndex);
-    for (PartId id : compact.partIds().stream().filter(requestedIds::contains).toList()) {
+    for (PartId id : outline.partIds().stream().filter(requestedIds::contains).toList()) {
       HeldPart held = store.findPart(id);
       BitSet requesters = requestersByMissingId.get(id);
       if (requesters != null) {
@@ -148,8 +156,8 @@ final class BlockAssembly {
     return findParts()
         .flatMap(
             parts ->
-                compact
-                    .assemble(parts.stream().map(HeldPart::inputs).toList())
+                format
+                    .assembleBlock(outline, Lists.transform(parts, HeldPart::content))
                     .map(signed -> releaseUnusedParts(signed, parts)));
   }
 
@@ -169,12 +177,12 @@ final class BlockAssembly {
     return () ->
         parts.isPresent()
             && parts.get().stream().allMatch(held -> held.signatureCheck().get())
-            && context.replica.ledger().verifyRemainder(context.epoch, block, compact.remainder());
+            && format.verifyRemainder(outline, block);
   }
 
   private Optional<List<HeldPart>> findParts() {
     List<HeldPart> parts = new ArrayList<>();
-    for (PartId id : compact.partIds()) {
+    for (PartId id : outline.partIds()) {
       HeldPart held = store.findPart(id);
       if (held == null) {
         return Optional.empty();

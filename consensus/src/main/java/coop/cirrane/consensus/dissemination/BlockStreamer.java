@@ -38,7 +38,7 @@ public final class BlockStreamer {
     int firstInputIndex = -1;
 
     SentPart(PartId id, List<Object> inputs, byte[] payload) {
-      memoryBytes = PartStore.estimateMemoryBytes(payload, inputs);
+      memoryBytes = 2 * payload.length + LegacyPartFormat.estimateMemoryBytes(inputs);
       this.id = id;
       this.inputs = inputs;
     }
@@ -199,7 +199,7 @@ public final class BlockStreamer {
     offerInputs(laterInputs);
     if (compact == null
         || compact.partIds().isEmpty()
-        || !disseminator.trySendCompactBlock(signed, compact, justification, nextLeaderIndex)) {
+        || !disseminator.trySendOutline(signed, compact, justification, nextLeaderIndex)) {
       disseminator.sendWholeBlock(signed, justification, nextLeaderIndex);
     }
   }

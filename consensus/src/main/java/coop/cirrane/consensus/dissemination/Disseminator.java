@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.protocol.BlockOutline;
 import coop.cirrane.consensus.protocol.BlockPart;
-import coop.cirrane.consensus.protocol.CompactBlock;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.PartId;
 import coop.cirrane.consensus.protocol.Schedule;
@@ -90,13 +90,13 @@ public final class Disseminator {
     receiver.addOwnInputs(part);
   }
 
-  /** Returns false if {@code compact} is too large for a part. Requires {@link #canSendParts}. */
-  boolean trySendCompactBlock(
+  /** Returns false if {@code outline} is too large for a part. Requires {@link #canSendParts}. */
+  boolean trySendOutline(
       SignedBlock signed,
-      CompactBlock compact,
+      BlockOutline outline,
       List<Certificate> justification,
       int nextLeaderIndex) {
-    byte[] payload = compact.encode();
+    byte[] payload = outline.encode();
     if (payload.length > BlockPart.MAX_PAYLOAD_BYTES) {
       return false;
     }
@@ -109,7 +109,7 @@ public final class Disseminator {
             payload.length,
             nextLeaderIndex,
             path -> new Message.Part(context.getEpochNumber(), part, justification, path));
-    receiver.addOwnBlock(part, compact, recipients);
+    receiver.addOwnBlock(part, outline, recipients);
     return true;
   }
 
@@ -175,7 +175,7 @@ public final class Disseminator {
     }
   }
 
-  public void runTick() {
+  void runTick() {
     relay.runTick();
     receiver.removeObsoleteViews();
     if (!isKeyRequested

@@ -2,21 +2,21 @@ package coop.cirrane.consensus.dissemination;
 
 import coop.cirrane.consensus.evidence.EquivocationDetector;
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.protocol.BlockOutline;
 import coop.cirrane.consensus.protocol.BlockPart;
-import coop.cirrane.consensus.protocol.CompactBlock;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.PartId;
+import coop.cirrane.consensus.protocol.SegmentedBlock;
 import coop.cirrane.consensus.protocol.StreamKey;
-import coop.cirrane.consensus.protocol.StreamedInputs;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.block.Block;
-import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.vote.Views;
 import java.util.BitSet;
@@ -64,7 +64,9 @@ public final class PartReceiver {
   private final Relay relay;
   private final EquivocationDetector detector;
   private final BiConsumer<Integer, SignedBlock> onAssembled;
+  private final PartFormat format;
   private final PartStore store;
+  private final SegmentExecutor executor;
   private final NavigableMap<Long, ViewState> statesByView = new TreeMap<>();
   private final Map<Integer, StreamKey> verifiedKeysByNode = new HashMap<>();
 
@@ -82,7 +84,12 @@ public final class PartReceiver {
     this.relay = relay;
     this.detector = detector;
     this.onAssembled = onAssembled;
+    format =
+        context.epoch.rulesVersion() >= RulesVersion.FOURTH
+            ? new SegmentFormat(context)
+            : new LegacyPartFormat(context);
     store = new PartStore(context, certificates);
+    executor = new SegmentExecutor(context, certificates, tree, store);
   }
 
   /** Requires that the certificates of {@code message} have been added. */
@@ -124,14 +131,14 @@ public final class PartReceiver {
       onInputs(senderIndex, part, gatewayPath, isNew);
       return;
     }
-    CompactBlock compact = isKnownBlock ? null : decodeCompactBlock(part, leaderIndex);
-    if (isNew && compact != null) {
-      state.assembly = new BlockAssembly(context, store, part, compact);
+    BlockOutline outline = isKnownBlock ? null : decodeOutline(part, leaderIndex);
+    if (isNew && outline != null) {
+      state.assembly = new BlockAssembly(context, format, store, part, outline);
     }
     BlockAssembly assembly = state.assembly;
     if (assembly != null && (isNew || isKnownBlock)) {
       assembly.addRecipients(
-          relay.forwardCompactBlock(part, assembly.compact.header(), gatewayPath, isNew));
+          relay.forwardCompactBlock(part, assembly.outline.header(), gatewayPath, isNew));
       // A leader serves only its gateways and its successor.
       if (senderIndex == leaderIndex
           ? isGateway || context.isLeader(Views.getWindow(id.view()) + 1)
@@ -181,9 +188,10 @@ public final class PartReceiver {
     if (!isNew) {
       return;
     }
-    store.addPart(
-        part,
-        StreamedInputs.listInputs(decodePayload(part, BlockBody::read).orElse(BlockBody.EMPTY)));
+    PartFormat.Content content =
+        decodePayload(part, format::readContent).orElse(PartFormat.Content.NONE);
+    store.addPart(part, content);
+    SegmentFormat.findSegment(content).ifPresent(segment -> executor.onSegment(view, segment));
     for (ViewState state : states) {
       BlockAssembly assembly = state.assembly;
       if (assembly != null && assembly.addPart(part, recipients)) {
@@ -193,13 +201,13 @@ public final class PartReceiver {
   }
 
   /** Returns null unless the header is that of the part's view, and signed by its leader. */
-  private @Nullable CompactBlock decodeCompactBlock(BlockPart part, int leaderIndex) {
-    CompactBlock compact = decodePayload(part, CompactBlock::read).orElse(null);
-    if (compact == null) {
+  private @Nullable BlockOutline decodeOutline(BlockPart part, int leaderIndex) {
+    BlockOutline outline = decodePayload(part, format::readOutline).orElse(null);
+    if (outline == null) {
       return null;
     }
-    BlockHeader header = compact.header();
-    SignedClaim.OfVote claim = compact.toClaim();
+    BlockHeader header = outline.header();
+    SignedClaim.OfVote claim = outline.toClaim();
     if (header.epoch() != context.getEpochNumber()
         || header.view() != part.id().view()
         || header.leaderIndex() != leaderIndex
@@ -207,7 +215,7 @@ public final class PartReceiver {
       return null;
     }
     detector.addVote(leaderIndex, claim);
-    return compact;
+    return outline;
   }
 
   /** A malformed payload is the fault of the leader, and not of the node that forwarded it. */
@@ -220,7 +228,7 @@ public final class PartReceiver {
   }
 
   private void completeBlock(int senderIndex, ViewState state, BlockAssembly assembly) {
-    BlockHeader header = assembly.compact.header();
+    BlockHeader header = assembly.outline.header();
     if (tree.find(header.computeHash()) != null
         || header.view() <= certificates.getCommittedView()) {
       relay.onBlockRelayed(header.view());
@@ -232,7 +240,15 @@ public final class PartReceiver {
             signed -> {
               state.assembledHash = signed.block().hash();
               onAssembled.accept(senderIndex, signed);
+              if (assembly.outline instanceof SegmentedBlock segmented) {
+                executor.onAssembled(segmented, signed.block().hash());
+              }
             });
+  }
+
+  /** Continues with the parts that have waited for the execution of their block's parent. */
+  public void onBlockExecuted() {
+    executor.scheduleExecution();
   }
 
   public void onRequest(int senderIndex, Message.PartRequest request) {
@@ -243,11 +259,11 @@ public final class PartReceiver {
   }
 
   void addOwnInputs(BlockPart part) {
-    store.addPart(part, List.of());
+    store.addPart(part, PartFormat.Content.NONE);
   }
 
-  void addOwnBlock(BlockPart part, CompactBlock compact, int[] recipients) {
-    BlockAssembly assembly = new BlockAssembly(context, store, part, compact);
+  void addOwnBlock(BlockPart part, BlockOutline outline, int[] recipients) {
+    BlockAssembly assembly = new BlockAssembly(context, format, store, part, outline);
     assembly.addRecipients(recipients);
     statesByView.computeIfAbsent(part.id().view(), _ -> new ViewState()).assembly = assembly;
   }

@@ -5,14 +5,11 @@ import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.pacing.CatchUpRules;
 import coop.cirrane.consensus.protocol.BlockPart;
 import coop.cirrane.consensus.protocol.PartId;
-import coop.cirrane.consensus.protocol.StreamedInputs;
 import coop.cirrane.consensus.safety.CertificateStore;
-import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.vote.Views;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedMap;
@@ -35,7 +32,7 @@ final class PartStore {
    */
   record HeldPart(
       BlockPart part,
-      List<Object> inputs,
+      PartFormat.Content content,
       Supplier<Boolean> signatureCheck,
       long receivedMs,
       int memoryBytes) {}
@@ -56,39 +53,24 @@ final class PartStore {
     this.certificates = certificates;
   }
 
-  static int estimateMemoryBytes(byte[] payload, List<Object> inputs) {
-    int memoryBytes = 2 * payload.length;
-    for (Object input : inputs) {
-      memoryBytes += StreamedInputs.estimateMemoryBytes(input);
-    }
-    return memoryBytes;
-  }
-
   @Nullable HeldPart findPart(PartId id) {
     WindowParts window = partsByWindow.get(Views.getWindow(id.view()));
     return window == null ? null : window.parts.get(id);
   }
 
-  /** Requires a part with a new ID. A leader passes no inputs, since it only serves its parts. */
-  void addPart(BlockPart part, List<Object> inputs) {
-    Supplier<Boolean> signatureCheck =
-        Suppliers.memoize(
-            () ->
-                context
-                    .replica
-                    .ledger()
-                    .verifyInputs(
-                        context.epoch, StreamedInputs.replaceInputs(BlockBody.EMPTY, inputs)));
-    int memoryBytes = estimateMemoryBytes(part.payload(), inputs);
+  /** Requires a part with a new ID. A leader passes no content, since it only serves its parts. */
+  void addPart(BlockPart part, PartFormat.Content content) {
+    Supplier<Boolean> signatureCheck = Suppliers.memoize(content.signatureCheck()::get);
+    int memoryBytes = 2 * part.payload().length + content.memoryBytes();
     WindowParts window =
         partsByWindow.computeIfAbsent(Views.getWindow(part.id().view()), _ -> new WindowParts());
     window.parts.put(
-        part.id(), new HeldPart(part, inputs, signatureCheck, context.getNowMs(), memoryBytes));
+        part.id(), new HeldPart(part, content, signatureCheck, context.getNowMs(), memoryBytes));
     window.memoryBytes += memoryBytes;
     while (window.memoryBytes > MAX_MEMORY_BYTES_PER_WINDOW) {
       window.memoryBytes -= window.parts.pollFirstEntry().getValue().memoryBytes();
     }
-    if (!inputs.isEmpty()) {
+    if (content.isCheckedAhead()) {
       unverifiedIds.add(part.id());
       verifyNextPart();
     }

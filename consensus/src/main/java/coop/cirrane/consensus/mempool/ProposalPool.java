@@ -98,6 +98,9 @@ public final class ProposalPool {
   private final Map<String, Integer> stagedSharesByMember = new HashMap<>();
   private long stagedByteCount;
 
+  /** How many of {@link #staged} a started block has been offered. */
+  private int offeredCount;
+
   /** {@code onStaged} gets verified proposals as soon as they are selected for the next block. */
   public ProposalPool(
       EpochContext context,
@@ -195,23 +198,44 @@ public final class ProposalPool {
       LedgerState parent,
       long timestampMs,
       Consumer<SignedProposal> beforeOffer) {
-    if (builder.isBatchFull()) {
+    if (!builder.isBatchFull()) {
+      stageProposals(parent, timestampMs);
+    } else if (offeredCount == 0) {
       return false;
     }
-    stageProposals(parent, timestampMs);
-    boolean needsBlock = false;
-    for (Received received : staged) {
+    boolean needsBlock = offerStagedProposals(builder, timestampMs, beforeOffer);
+    clearStaged();
+    return needsBlock || takeLateProposals(parent, timestampMs);
+  }
+
+  public boolean hasStagedProposals() {
+    return offeredCount < staged.size();
+  }
+
+  /**
+   * Offers a block the proposals that have been staged since the last call, and returns whether it
+   * took one. {@link #takeProposals} or {@link #restoreOfferedProposals} must follow.
+   */
+  public boolean offerStagedProposals(
+      BlockBuilder builder, long timestampMs, Consumer<SignedProposal> beforeOffer) {
+    boolean isTaken = false;
+    while (hasStagedProposals()) {
+      Received received = staged.get(offeredCount++);
       if (received.getDeadlineMs() < timestampMs) {
         addLateProposal(received);
       } else if (builder.isBatchFull()) {
         enqueue(received);
       } else {
         beforeOffer.accept(received.proposal());
-        needsBlock |= builder.addProposal(received.proposal());
+        isTaken |= builder.addProposal(received.proposal());
       }
     }
-    clearStaged();
-    return needsBlock || takeLateProposals(parent, timestampMs);
+    return isTaken;
+  }
+
+  /** Keeps the offered proposals for the next block, because theirs will not be built. */
+  public void restoreOfferedProposals() {
+    offeredCount = 0;
   }
 
   /**
@@ -242,6 +266,7 @@ public final class ProposalPool {
 
   private void clearStaged() {
     staged.clear();
+    offeredCount = 0;
     stagedSharesByMember.clear();
     stagedByteCount = 0;
   }

@@ -1,49 +1,108 @@
 package coop.cirrane.consensus.ordering;
 
+import coop.cirrane.consensus.dissemination.BodyStreamer;
+import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.mempool.FencePool;
 import coop.cirrane.consensus.mempool.Mempool;
 import coop.cirrane.consensus.records.RecordPool;
 import coop.cirrane.consensus.records.RecordSelection;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.engine.EngineBuilder;
+import coop.cirrane.ledger.engine.RecordRefusal;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
-/** A leader's next block. It executes each input as it takes it. */
+/** A leader's next block. It executes each input as it takes it, and sends the inputs ahead. */
 final class BlockDraft implements InputPipeline.Draft {
-  private final EngineBuilder builder;
+  final EngineBuilder builder;
+  final BodyStreamer.OutgoingBody body;
+  final long startMs;
   private final long timestampMs;
   private final Mempool mempool;
   private final FencePool fences;
   private final RecordSelection records;
+  private final Consumer<Block> onBuilt;
+  private boolean hasProposals;
+
+  /** The pools from which a block takes its inputs. */
+  record Pools(Mempool mempool, FencePool fences, RecordPool records) {}
 
   BlockDraft(
-      EngineBuilder builder,
+      EpochContext context,
+      Pools pools,
+      BodyStreamer streamer,
+      LedgerState parent,
+      long view,
       long timestampMs,
-      Mempool mempool,
-      FencePool fences,
-      RecordPool recordPool) {
-    this.builder = builder;
+      BiConsumer<Block, BodyStreamer.OutgoingBody> onBuilt) {
     this.timestampMs = timestampMs;
-    this.mempool = mempool;
-    this.fences = fences;
-    records = recordPool.startSelection(builder.parent(), builder.executor()::addRecord);
+    startMs = context.getNowMs();
+    mempool = pools.mempool();
+    fences = pools.fences();
+    builder =
+        (EngineBuilder)
+            context.replica.ledger().startBlock(parent, view, context.selfIndex, timestampMs);
+    body = streamer.startBody(builder, timestampMs);
+    records = pools.records().startSelection(builder.parent(), this::addRecord);
+    this.onBuilt = block -> onBuilt.accept(block, body);
+  }
+
+  private Optional<RecordRefusal> addRecord(RangeRecord record) {
+    body.reserveBytes(RecordSelection.estimateByteCount(record));
+    return builder.executor().addRecord(record);
+  }
+
+  private void reserveBytes(SignedProposal proposal) {
+    body.reserveBytes(proposal.byteCount());
+  }
+
+  boolean isEmpty() {
+    return !hasProposals && records.isEmpty();
+  }
+
+  /** Takes the inputs that {@link #restoreInputs} can return, and that gain nothing by waiting. */
+  void takeInputsAhead(boolean isBatchDue) {
+    records.takeSingles();
+    hasProposals |=
+        isBatchDue
+            && !builder.isBatchFull()
+            && mempool.proposals.offerStagedProposals(builder, timestampMs, this::reserveBytes);
+  }
+
+  /** Returns the inputs to their pools, because this block will not be built. */
+  void restoreInputs() {
+    records.restoreRecords();
+    mempool.proposals.restoreOfferedProposals();
   }
 
   @Override
   public boolean takeInputs(boolean isLastBlock, boolean isBatchDue) {
-    // The inputs would be lost to the block that converts the state of an earlier rules version.
+    // The block that converts the state of an earlier rules version would refuse and lose them.
     if (builder.parent().needsConversion()) {
       return false;
     }
-    boolean hasContent = mempool.takeOtherItems(builder, builder.parent());
+    boolean hasContent =
+        (isBatchDue || hasProposals)
+            && mempool.proposals.takeProposals(
+                builder, builder.parent(), timestampMs, this::reserveBytes);
+    records.takeSingles();
+    // Followers check aggregates only with the whole block, and summing them here takes long.
+    body.flushInputs();
+    hasContent |= mempool.takeOtherItems(builder, builder.parent());
     records.takeRecords(isLastBlock || builder.isBoundary());
-    hasContent |=
-        isBatchDue
-            && mempool.proposals.takeProposals(builder, builder.parent(), timestampMs, _ -> {});
-    return fences.takeFences(builder.executor()) || hasContent || !records.isEmpty();
+    return fences.takeFences(builder.executor()) || hasContent || !isEmpty();
   }
 
   @Override
   public ExecutedBlock buildBlock() {
-    return builder.build();
+    body.flushInputs();
+    ExecutedBlock executed = builder.build();
+    onBuilt.accept(executed.block());
+    return executed;
   }
 }

@@ -50,15 +50,20 @@ public interface InputPipeline {
    * Does ahead of a block what it can, in each step in which this node waits for that block.
    *
    * @param mayWork false if the step is another node's, or the block may hold no inputs
+   * @param buildMs the earliest time of the build
    * @param isBatchDue whether the block will open the proposals that wait
    */
-  void prepareBlock(LedgerState parent, long view, boolean mayWork, boolean isBatchDue);
+  void prepareBlock(
+      LedgerState parent, long view, boolean mayWork, long buildMs, boolean isBatchDue);
 
   /** Returns when other inputs than the mempool's need a block, or {@link Long#MAX_VALUE}. */
   long getDueMs(LedgerState parent);
 
-  /** The time of the block is {@code timestampMs}, unless {@link #prepareBlock} has fixed it. */
-  Draft startBlock(LedgerState parent, long view, long timestampMs);
+  /**
+   * Starts a block with the time {@code timestampMs}, or, if it {@code allowsInputs}, continues one
+   * that {@link #prepareBlock} has started.
+   */
+  Draft startBlock(LedgerState parent, long view, long timestampMs, boolean allowsInputs);
 
   /** Sends this node's block. {@code nextLeaderIndex} gets its own copy first, unless it is -1. */
   void sendBlock(SignedBlock signed, List<Certificate> justification, int nextLeaderIndex);

@@ -143,7 +143,8 @@ public final class LegacyInputPipeline implements InputPipeline {
   }
 
   @Override
-  public void prepareBlock(LedgerState parent, long view, boolean mayWork, boolean isBatchDue) {
+  public void prepareBlock(
+      LedgerState parent, long view, boolean mayWork, long buildMs, boolean isBatchDue) {
     streamer.startView(view);
     if (mayWork) {
       mempool.proposals.stageProposals(parent);
@@ -156,7 +157,7 @@ public final class LegacyInputPipeline implements InputPipeline {
   }
 
   @Override
-  public Draft startBlock(LedgerState parent, long view, long timestampMs) {
+  public Draft startBlock(LedgerState parent, long view, long timestampMs, boolean allowsInputs) {
     long startMs = context.getNowMs();
     // What has arrived travels while the block is built.
     ballotPool.prepareSets();

@@ -117,7 +117,8 @@ public final class Proposer {
   }
 
   private void prepareBlock(LedgerState parent, long view, long buildMs) {
-    pipeline.prepareBlock(parent, view, isWokenUp && allowsInputs(parent), isBatchDue(buildMs));
+    pipeline.prepareBlock(
+        parent, view, isWokenUp && allowsInputs(parent), buildMs, isBatchDue(buildMs));
   }
 
   private boolean allowsInputs(LedgerState parent) {
@@ -223,14 +224,15 @@ public final class Proposer {
       scheduleWakeUp(0);
       return;
     }
-    InputPipeline.Draft draft = pipeline.startBlock(parent, view, timestampMs);
+    boolean allowsInputs = allowsInputs(parent);
+    InputPipeline.Draft draft = pipeline.startBlock(parent, view, timestampMs, allowsInputs);
     boolean isTooSlow = pacer.updateLag(view, pacemaker.getPace().getUsualGapMs());
     boolean isTimeOver =
         isTooSlow
             || pacemaker.isLeaderTimeOver(
                 pacer.estimateSpacingMs(unnotarizedCount), pacer.getNotarizationWaitMs());
     boolean isLastBlock = isTimeOver || Views.isWindowStart(view + 1);
-    boolean hasContent = allowsInputs(parent) && draft.takeInputs(isLastBlock, isBatchDue(nowMs));
+    boolean hasContent = allowsInputs && draft.takeInputs(isLastBlock, isBatchDue(nowMs));
     if (!hasContent && !isRequired) {
       pacer.onWait();
       scheduleWakeUp(Tuning.POLL_INTERVAL_MS); // The block may have refused what was due.

@@ -1,5 +1,8 @@
 package coop.cirrane.consensus.ordering;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import coop.cirrane.consensus.dissemination.BodyStreamer;
 import coop.cirrane.consensus.dissemination.Disseminator;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
@@ -7,6 +10,7 @@ import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.mempool.FencePool;
 import coop.cirrane.consensus.mempool.Mempool;
 import coop.cirrane.consensus.mempool.Outbox;
+import coop.cirrane.consensus.pacing.BlockClock;
 import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.SubmittedRecord;
@@ -22,8 +26,8 @@ import coop.cirrane.core.range.Fence;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.range.VoterAttestation;
 import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.core.vote.Views;
 import coop.cirrane.crypto.SignatureScheme;
-import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.engine.EngineBuilder;
@@ -33,10 +37,21 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The inputs of rules version 4, whose ballots are range records. */
 public final class RecordInputPipeline implements InputPipeline {
+  /** A block's time is fixed with its first input, and voters refuse an old one. */
+  private static final long MAX_DRAFT_AGE_MS = 600;
+
+  /** Fewer bytes of records are verified with their block, in one list. */
+  private static final int MIN_AHEAD_BYTES = 4 << 10;
+
+  private record BuiltBlock(Digest hash, BodyStreamer.OutgoingBody body) {}
+
   private final EpochContext context;
+  private final BlockClock clock;
+  private final BodyStreamer streamer;
   private final BlockTree tree;
   private final Disseminator disseminator;
   private final Outbox outbox;
@@ -47,6 +62,12 @@ public final class RecordInputPipeline implements InputPipeline {
   private final FencePool fences;
   private final Mempool mempool;
 
+  /** The views of the blocks that have been started ahead. A change of the parent repeats one. */
+  private final Multiset<Long> startedViews = HashMultiset.create();
+
+  private @Nullable BlockDraft draft;
+  private @Nullable BuiltBlock lastBuilt;
+
   /**
    * {@code streamOverdueRecords} returns this node's unrecorded records that first left before a
    * time. {@code onWork} is called when an input has arrived for this node's blocks.
@@ -54,6 +75,7 @@ public final class RecordInputPipeline implements InputPipeline {
   public RecordInputPipeline(
       EpochContext context,
       BlockTree tree,
+      BlockClock clock,
       Disseminator disseminator,
       Outbox outbox,
       RecordSender sender,
@@ -61,10 +83,12 @@ public final class RecordInputPipeline implements InputPipeline {
       Runnable onWork) {
     this.context = context;
     this.tree = tree;
+    this.clock = clock;
     this.disseminator = disseminator;
     this.outbox = outbox;
     this.streamOverdueRecords = streamOverdueRecords;
     this.onWork = onWork;
+    streamer = new BodyStreamer(context, disseminator);
     relay = new RecordRelay(context, sender);
     records = new RecordPool(context);
     fences = new FencePool(context);
@@ -190,28 +214,85 @@ public final class RecordInputPipeline implements InputPipeline {
   }
 
   @Override
-  public void prepareBlock(LedgerState parent, long view, boolean mayWork, boolean isBatchDue) {
-    if (mayWork) {
-      mempool.proposals.stageProposals(parent);
-      records.assessRecords((EngineState) parent);
+  public void prepareBlock(
+      LedgerState parent, long view, boolean mayWork, long buildMs, boolean isBatchDue) {
+    discardDraftUnless(parent, view);
+    if (!mayWork || ((EngineState) parent).needsConversion()) {
+      return;
+    }
+    mempool.proposals.stageProposals(parent);
+    records.assessRecords((EngineState) parent);
+    if (draft == null
+        && buildMs - context.getNowMs() < MAX_DRAFT_AGE_MS / 2
+        && startedViews.count(view) < BodyStreamer.MAX_BODY_COUNT_PER_VIEW - 1
+        && ((isBatchDue && mempool.proposals.hasStagedProposals())
+            || records.countSingleBytes() >= MIN_AHEAD_BYTES)) {
+      startedViews.add(view);
+      draft = createDraft(parent, view, clock.getProposalTimeMs(parent));
+    }
+    if (draft != null) {
+      draft.takeInputsAhead(isBatchDue);
+    }
+  }
+
+  private BlockDraft createDraft(LedgerState parent, long view, long timestampMs) {
+    return new BlockDraft(
+        context,
+        new BlockDraft.Pools(mempool, fences, records),
+        streamer,
+        parent,
+        view,
+        timestampMs,
+        (block, body) -> lastBuilt = new BuiltBlock(block.hash(), body));
+  }
+
+  private void discardDraftUnless(LedgerState parent, long view) {
+    if (draft != null
+        && (!draft.builder.parent().equals(parent)
+            || draft.builder.view() != view
+            || isOld(draft))) {
+      discardDraft();
+    }
+  }
+
+  private boolean isOld(BlockDraft started) {
+    return context.getNowMs() - started.startMs > MAX_DRAFT_AGE_MS;
+  }
+
+  private void discardDraft() {
+    if (draft != null) {
+      draft.restoreInputs();
+      draft = null;
     }
   }
 
   @Override
   public long getDueMs(LedgerState parent) {
-    return fences.isEmpty() ? records.getDueMs((EngineState) parent) : ReplicaContext.NEVER_MS;
+    return fences.isEmpty() && (draft == null || draft.isEmpty())
+        ? records.getDueMs((EngineState) parent)
+        : ReplicaContext.NEVER_MS;
   }
 
   @Override
-  public Draft startBlock(LedgerState parent, long view, long timestampMs) {
-    BlockBuilder builder =
-        context.replica.ledger().startBlock(parent, view, context.selfIndex, timestampMs);
-    return new BlockDraft((EngineBuilder) builder, timestampMs, mempool, fences, records);
+  public Draft startBlock(LedgerState parent, long view, long timestampMs, boolean allowsInputs) {
+    // An empty draft has an earlier time than the expiry that may need this block.
+    if (!allowsInputs || (draft != null && draft.isEmpty())) {
+      discardDraft();
+    }
+    discardDraftUnless(parent, view);
+    BlockDraft started = draft != null ? draft : createDraft(parent, view, timestampMs);
+    draft = null;
+    return started;
   }
 
   @Override
   public void sendBlock(SignedBlock signed, List<Certificate> justification, int nextLeaderIndex) {
-    disseminator.sendWholeBlock(signed, justification, nextLeaderIndex);
+    if (lastBuilt != null && lastBuilt.hash().equals(signed.block().hash())) {
+      lastBuilt.body().sendBlock(signed, justification, nextLeaderIndex);
+    } else {
+      disseminator.sendWholeBlock(signed, justification, nextLeaderIndex); // A tail block.
+    }
+    lastBuilt = null;
   }
 
   @Override
@@ -219,7 +300,11 @@ public final class RecordInputPipeline implements InputPipeline {
 
   @Override
   public void runTick() {
-    disseminator.runTick();
+    streamer.runTick();
+    if (draft != null && isOld(draft)) {
+      discardDraft();
+    }
+    startedViews.removeIf(view -> Views.getWindow(view) < tree.getCurrentWindow());
   }
 
   @Override

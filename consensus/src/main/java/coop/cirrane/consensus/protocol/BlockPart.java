@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * One signed unit of a leader's stream. Gateways and relays forward it without decoding the
  * payload.
  *
- * @param payload an encoded {@link CompactBlock} if {@code id} says so, and otherwise a block body
- *     with {@link StreamedInputs}
+ * @param payload an encoded {@link BlockOutline} if {@code id} says so, and otherwise a {@link
+ *     BodySegment}, or before rules version 4 a block body with {@link StreamedInputs}
  */
 public record BlockPart(PartId id, byte[] payload, StreamKey key, Ed25519Signature signature)
     implements Encodable {

@@ -10,8 +10,6 @@ import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
-import coop.cirrane.core.codec.Encodable;
-import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.crypto.Ed25519Signature;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +29,7 @@ public record CompactBlock(
     List<PartId> partIds,
     BlockBody remainder,
     ImmutableIntArray inputIndexes)
-    implements Encodable {
+    implements BlockOutline {
   public static final int MAX_PART_COUNT = PartId.LIFETIME_VIEW_COUNT * PartId.COMPACT_BLOCK_INDEX;
 
   public CompactBlock {
@@ -58,10 +56,6 @@ public record CompactBlock(
     writer.write(header).writeFixed(signature.toBytes()).writeList(partIds).write(remainder);
     writer.writeCount(inputIndexes.length());
     inputIndexes.forEach(writer::writeCount);
-  }
-
-  public SignedClaim.OfVote toClaim() {
-    return SignedBlock.createClaim(header, header.computeHash(), signature);
   }
 
   /**

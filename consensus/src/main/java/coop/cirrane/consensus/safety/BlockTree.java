@@ -129,10 +129,7 @@ public final class BlockTree {
       return false;
     }
     try {
-      pending.executed =
-          pending.exceedsExpiryLimit
-              ? ledger.execute(parentState, pending.block())
-              : ledger.executeWithinExpiryLimit(parentState, pending.block()).orElse(null);
+      pending.executed = executeBlock(pending, parentState);
       if (pending.executed == null) {
         pending.exceedsExpiryLimit = true;
       } else {
@@ -146,6 +143,26 @@ public final class BlockTree {
       markInvalid(pending, String.valueOf(e.getMessage()));
     }
     return true;
+  }
+
+  private @Nullable ExecutedBlock executeBlock(PendingBlock pending, LedgerState parentState)
+      throws InvalidBlockException {
+    PartialExecution partial = pending.partialExecution;
+    pending.partialExecution = null;
+    if (partial != null && partial.parent().equals(parentState)) {
+      return partial.finishBlock(pending.block());
+    }
+    return pending.exceedsExpiryLimit
+        ? ledger.execute(parentState, pending.block())
+        : ledger.executeWithinExpiryLimit(parentState, pending.block()).orElse(null);
+  }
+
+  /** Requires the execution of the block's own first parts, at its time. */
+  public void attachExecution(Digest blockHash, PartialExecution execution) {
+    PendingBlock pending = find(blockHash);
+    if (pending != null && pending.executed == null) {
+      pending.partialExecution = execution;
+    }
   }
 
   /** Other blocks must not exclude the one that the next vote needs. */

@@ -21,6 +21,7 @@ public final class PendingBlock {
   public final SignedBlock signed;
 
   @Nullable ExecutedBlock executed;
+  @Nullable PartialExecution partialExecution;
   boolean isInvalid;
   boolean exceedsExpiryLimit;
   boolean hasValidSignatures;

@@ -76,6 +76,21 @@ public final class Block implements Encodable {
     return Optional.of(block);
   }
 
+  /** Returns the block of {@code header} if that commits to {@code parts}, and they fit a body. */
+  public static Optional<Block> assemble(BlockHeader header, List<BodyPart> parts) {
+    if (parts.size() > PartsBody.MAX_PART_COUNT) {
+      return Optional.empty();
+    }
+    byte[] bodyBytes = PartsBody.encode(parts);
+    if (bodyBytes.length > Limits.MAX_BODY_BYTES
+        || !hashBody(bodyBytes).equals(header.bodyHash())) {
+      return Optional.empty();
+    }
+    Block block = new Block(header, bodyBytes, null);
+    block.softParts = new SoftReference<>(List.copyOf(parts));
+    return Optional.of(block);
+  }
+
   public static Block read(ByteReader reader) {
     BlockHeader header = BlockHeader.read(reader);
     byte[] bodyBytes = reader.readBytes(Limits.MAX_BODY_BYTES);
