@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The records that wait for this node's blocks. An arrival reads no ledger state, so the next
- * leader can hold records whose anchor it has yet to see. Each record is then assessed once,
- * verified once and executed once, however long it has waited. See journal/record-pool.md.
+ * leader can hold records whose anchor it has yet to see. An honest node's record is then assessed,
+ * verified and executed once, however long it has waited. See journal/record-pool.md.
  */
 public final class RecordPool {
   private static final long RETENTION_MS = 5_000;

@@ -7,6 +7,7 @@ import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.ledger.engine.RecordRefusal;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -53,6 +54,10 @@ public final class RecordSelection {
   private final Capacity openCapacity = new Capacity(1_024, 384 << 10);
   private final Capacity lateCapacity = new Capacity(768, 192 << 10);
   private final Multiset<Integer> offeredSigners = HashMultiset.create();
+
+  /** The signers with a record that the chain has made redundant since its assessment. */
+  private final BitSet redundantSigners = new BitSet();
+
   private final List<PooledRecord> takenRecords = new ArrayList<>();
 
   RecordSelection(
@@ -154,6 +159,10 @@ public final class RecordSelection {
     }
     offerSingles(chunk);
     removeCopies();
+    // Their other records may be redundant too, and an assessment costs less than a verification.
+    pool.listRecords(pooled -> redundantSigners.get(pooled.signerIndex))
+        .forEach(pooled -> pooled.isAssessed = false);
+    redundantSigners.clear();
   }
 
   private void offerSingles(List<PooledRecord> chunk) {
@@ -190,6 +199,7 @@ public final class RecordSelection {
       case NO_TOKEN -> members.forEach(pool::onTokenMissing);
       case FUTURE_ANCHOR -> members.forEach(pooled -> pooled.isAssessed = false);
       case UNKNOWN_SIGNER, FENCED, UNUSABLE_ANCHOR, NOTHING_NEW, TOO_LARGE -> {
+        redundantSigners.set(first.signerIndex);
         pool.quota.chargeSender(first.senderIndex, first.costUs + WasteQuota.SIGNATURE_COST_US);
         members.forEach(pool.table::removeRecord);
       }

@@ -1,0 +1,154 @@
+package coop.cirrane.consensus.records;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.core.ballot.Choice;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The pool's work and its order of service, in a backlog and under floods. */
+class RecordPoolLoadTest {
+  private static final int PAGE_COUNT = 40;
+
+  enum Lateness {
+    PROMPT,
+    BACKLOG,
+    DECIDED,
+    DECIDED_AND_COLD
+  }
+
+  /** 20 nodes sign equal records on each page, and 5 others sign their own. */
+  @ParameterizedTest
+  @EnumSource(Lateness.class)
+  void aBallotCostsTheSameWorkHoweverLateItIs(Lateness lateness) {
+    PoolFixture fixture = new PoolFixture(100);
+    List<Runnable> arrivals = new ArrayList<>();
+    for (int pageIndex = 0; pageIndex < PAGE_COUNT; pageIndex++) {
+      long number = fixture.openProposals(20, 600_000);
+      String text = "y".repeat(20);
+      Runnable arrival =
+          () -> {
+            fixture.sendEqualRecords(number, text, 0, 20);
+            IntStream.range(20, 25)
+                .forEach(index -> fixture.send(index, fixture.signSingle(number, text, index)));
+          };
+      if (lateness == Lateness.PROMPT) {
+        arrival.run();
+        fixture.commitDueBlocks();
+        continue;
+      }
+      arrivals.add(arrival);
+      if (lateness != Lateness.BACKLOG) {
+        fixture.chain.vote(number, text, IntStream.range(30, 100).toArray());
+      }
+    }
+    if (lateness == Lateness.DECIDED_AND_COLD) {
+      fixture.makePagesCold();
+    }
+    arrivals.forEach(Runnable::run);
+    fixture.commitDueBlocks();
+
+    assertEquals(PAGE_COUNT, fixture.blsCheckCount);
+    assertEquals(5 * PAGE_COUNT, fixture.ed25519CheckCount);
+    assertEquals(6 * PAGE_COUNT, fixture.offerCount);
+    assertEquals(Choice.YES, fixture.getRecordedChoice(20L * PAGE_COUNT - 1, 24));
+  }
+
+  @Test
+  void aFullBlockTakesHeavySignersFirstAndLightOnesOnceTheyHaveWaited() {
+    int[] weights = IntStream.range(0, 300).map(index -> index < 200 ? 1 : 10).toArray();
+    PoolFixture fixture = new PoolFixture(weights);
+    long number = fixture.openProposals(8, 600_000);
+    for (int nodeIndex = 0; nodeIndex < 300; nodeIndex++) {
+      for (int offset = 0; offset < 4; offset++) {
+        fixture.send(nodeIndex, fixture.signSingle(number + offset, "y", nodeIndex));
+      }
+    }
+    assertEquals(1_024, fixture.commitBlock().size());
+    assertEquals(Choice.YES, fixture.getRecordedChoice(number + 3, 299));
+    assertEquals(Choice.BLANK, fixture.getRecordedChoice(number + 3, 199));
+
+    fixture.chain.advanceTime(100);
+    for (int nodeIndex = 0; nodeIndex < 300; nodeIndex++) {
+      for (int offset = 4; offset < 8; offset++) {
+        fixture.send(nodeIndex, fixture.signSingle(number + offset, "y", nodeIndex));
+      }
+    }
+    assertEquals(1_024, fixture.commitBlock().size());
+    assertEquals(Choice.YES, fixture.getRecordedChoice(number + 3, 199));
+  }
+
+  @Test
+  void aSignerWithoutTokensIsVerifiedOnceAndDelaysNoOther() {
+    int[] weights = IntStream.range(0, 600).map(index -> index == 1 ? 1 : 100).toArray();
+    PoolFixture fixture = new PoolFixture(weights);
+    long number = fixture.openProposals(100, 600_000);
+    for (int offset = 0; offset < 100; offset++) {
+      fixture.send(1, fixture.signSingle(number + offset, "y", 1));
+    }
+    while (!fixture.commitBlock().isEmpty()) {
+      assertTrue(fixture.ed25519CheckCount < 100);
+    }
+    fixture.send(2, fixture.signSingle(number, "y", 2));
+    assertEquals(1, fixture.commitBlock().size());
+
+    fixture.commitDueBlocks();
+    assertEquals(Choice.YES, fixture.getRecordedChoice(number + 99, 1));
+    assertEquals(101, fixture.ed25519CheckCount);
+  }
+
+  @Test
+  void variantsOfOneBallotCostFewVerifications() {
+    PoolFixture fixture = new PoolFixture(100);
+    long number = fixture.openProposals(8, 600_000);
+    fixture.chain.vote(number, "yyyyyyy", 1);
+    for (int index = 128; index < 256; index++) {
+      String text = Integer.toBinaryString(index).substring(1).replace('0', '-').replace('1', 'y');
+      fixture.send(1, fixture.signSingle(number, text + "y", 1));
+    }
+    assertEquals(1, fixture.commitDueBlocks().size());
+    assertTrue(fixture.ed25519CheckCount <= 8, fixture.ed25519CheckCount + " verifications");
+  }
+
+  @Test
+  void replaysOnColdPagesAreExaminedWithinAQuotaAndDelayNoHotRecord() {
+    PoolFixture fixture = new PoolFixture(100);
+    for (int pageIndex = 0; pageIndex < 200; pageIndex++) {
+      fixture.openProposal();
+    }
+    String text = "y".repeat(200);
+    fixture.chain.vote(0, text, IntStream.range(0, 30).toArray());
+    fixture.makePagesCold();
+    long coldLoad =
+        fixture.chain.getState().assessRecord(fixture.chain.signRecord(0, text, 0), 0).coldLoad();
+    assertTrue(coldLoad > 1 << 20);
+    for (int senderIndex = 0; senderIndex < 30; senderIndex++) {
+      for (int signerIndex = 0; signerIndex < 30; signerIndex++) {
+        fixture.send(senderIndex, fixture.signSingle(0, text, signerIndex));
+      }
+    }
+    for (int count = 0; count < 40; count++) {
+      fixture.chain.advanceTime(25);
+      fixture.commitBlock();
+    }
+    // The burst and one second of refill are 200 ms, at 256 bytes per microsecond.
+    int examinedCount = 900 - fixture.pool.table.getRecords().size();
+    assertTrue(examinedCount * coldLoad <= 55_000_000, examinedCount + " records were examined");
+
+    long number = fixture.openProposal();
+    fixture.send(50, fixture.signSingle(number, "y", 50));
+    assertEquals(1, fixture.commitBlock().size());
+
+    fixture.send(51, fixture.signSingle(0, text, 51));
+    for (int count = 0; fixture.getRecordedChoice(0, 51) == Choice.BLANK; count++) {
+      assertTrue(count < 400, "an honest record on cold pages starves");
+      fixture.chain.advanceTime(25);
+      fixture.commitBlock();
+    }
+  }
+}
