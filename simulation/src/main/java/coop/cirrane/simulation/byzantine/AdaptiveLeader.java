@@ -12,12 +12,14 @@ import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.engine.EngineBuilder;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import java.time.Duration;
@@ -120,6 +122,7 @@ public final class AdaptiveLeader implements Behavior {
   private final BlockForger forger = new BlockForger();
   private final Deque<SignedProposal> proposals = new ArrayDeque<>();
   private final List<BlockBody> inputs = new ArrayList<>();
+  private final List<RangeRecord> records = new ArrayList<>();
   private Strategy strategy = new Strategy(Pace.FAST, Content.NOTHING, 0, LastBlock.ALL_NODES, 0);
   private EpochView view = new EpochView(0, Views.BASE_VIEW);
   private @Nullable Block lastBlock;
@@ -174,6 +177,7 @@ public final class AdaptiveLeader implements Behavior {
     if (isNewWindow) {
       lastBlock = null;
       inputs.clear();
+      records.clear();
       if (adversary.isLeader()) {
         strategy = selectStrategy.apply(adversary);
         omittedNodes = adversary.selectLightNodes(OMITTED_PERCENT);
@@ -227,6 +231,10 @@ public final class AdaptiveLeader implements Behavior {
       case ESCALATED_INPUTS, HEAVY_NODES_INPUTS -> {
         inputs.forEach(builder::addInputs);
         inputs.clear();
+        if (builder instanceof EngineBuilder engineBuilder) {
+          records.forEach(engineBuilder.executor()::addRecord);
+        }
+        records.clear();
       }
       case FRAGMENTS -> BallotFragmenter.addFragments(adversary, builder);
       case ORPHANS ->
@@ -239,8 +247,15 @@ public final class AdaptiveLeader implements Behavior {
     boolean isPeerServed = peerIndex >= 0 && !omittedNodes.get(peerIndex);
     if (message instanceof Message.Escalation escalation && isPeerServed) {
       inputs.add(escalation.input());
+    } else if (message instanceof Message.InputEscalation escalation && isPeerServed) {
+      inputs.add(BlockBody.ofProposals(escalation.input().proposals()));
+      records.addAll(escalation.input().records());
     } else if (strategy.content() == Content.HEAVY_NODES_INPUTS) {
-      if (message instanceof Submission submission && isPeerServed) {
+      if (message instanceof Message.InputSubmission submission && isPeerServed) {
+        inputs.add(BlockBody.ofProposals(submission.inputs().proposals()));
+      } else if (message instanceof Message.Records sent && isPeerServed) {
+        sent.records().forEach(submitted -> records.add(submitted.record()));
+      } else if (message instanceof Submission submission && isPeerServed) {
         inputs.add(BlockBody.ofProposals(submission.items().proposals()));
       } else if (message instanceof Message.Ballots ballots) {
         ballots.sets().stream()
@@ -293,8 +308,12 @@ public final class AdaptiveLeader implements Behavior {
   @Override
   public void receive(NodeProcess process, String peerId, Message message) {
     observe(message);
-    if (message instanceof Submission submission && !new Adversary(process).isFaulty(peerId)) {
-      submission.items().proposals().forEach(proposals::addLast);
+    if (!new Adversary(process).isFaulty(peerId)) {
+      if (message instanceof Submission submission) {
+        proposals.addAll(submission.items().proposals());
+      } else if (message instanceof Message.InputSubmission submission) {
+        proposals.addAll(submission.inputs().proposals());
+      }
       while (proposals.size() > MAX_PROPOSAL_COUNT) {
         proposals.removeFirst();
       }
@@ -304,7 +323,7 @@ public final class AdaptiveLeader implements Behavior {
       followView(adversary);
       collectInputs(adversary, peerId, message);
     }
-    if (message instanceof Message.Escalation) {
+    if (message instanceof Message.Escalation || message instanceof Message.InputEscalation) {
       return; // The replica would pass it on, and count the time of a faulty leader.
     }
     process.deliver(peerId, message);

@@ -237,6 +237,14 @@ public record Adversary(NodeProcess process) {
     return sheets;
   }
 
+  /** Returns whether {@code message} holds a set or a record of this node. */
+  public boolean hasOwnBallots(Message message) {
+    return !listOwnSheets(message).isEmpty()
+        || RecordForger.find(this)
+            .filter(forger -> !forger.listOwnRecords(message).isEmpty())
+            .isPresent();
+  }
+
   /** Returns a sheet that contradicts every ballot of {@code sheet}. */
   public static Sheet createOpposite(Sheet sheet) {
     ChoiceVector choices = sheet.choices();

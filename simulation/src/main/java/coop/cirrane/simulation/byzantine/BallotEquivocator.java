@@ -3,6 +3,7 @@ package coop.cirrane.simulation.byzantine;
 import com.google.common.collect.Iterables;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import java.util.List;
@@ -13,6 +14,17 @@ public final class BallotEquivocator implements Behavior {
   public void send(NodeProcess process, List<String> peerIds, Message message) {
     process.transmit(peerIds, message);
     Adversary adversary = new Adversary(process);
+    RecordForger.find(adversary)
+        .ifPresent(
+            forger -> {
+              for (RangeRecord record : Iterables.limit(forger.listOwnRecords(message), 4)) {
+                process.transmit(
+                    adversary.drawBoolean()
+                        ? peerIds
+                        : adversary.drawSubset(adversary.getPeerIds()),
+                    forger.createMessage(forger.signOpposite(record)));
+              }
+            });
     for (Sheet sheet : Iterables.limit(adversary.listOwnSheets(message), 4)) {
       Sheet opposite = Adversary.createOpposite(sheet);
       process.transmit(

@@ -2,10 +2,14 @@ package coop.cirrane.simulation.byzantine;
 
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.SharedSet;
+import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.ledger.Batch;
+import coop.cirrane.ledger.page.PageView;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import java.util.ArrayList;
@@ -24,7 +28,32 @@ public final class BlocDissenter implements Behavior {
     adversary.repeat(INTERVAL_MS, () -> sendSets(adversary));
   }
 
+  private static void sendRecords(RecordForger forger) {
+    Adversary adversary = forger.adversary();
+    Snapshot snapshot = adversary.getEpoch().snapshot();
+    for (PageView page : forger.listOpenPages()) {
+      if (page.getRecordedChoice(adversary.getIndex(), 0) == Choice.BLANK) {
+        RangeChoices choices = RecordForger.createChoices(page, _ -> Choice.ABSTAIN);
+        adversary.sendToLeader(
+            forger.createMessage(
+                adversary.process().getFaultyKeys().entrySet().stream()
+                    .filter(faulty -> snapshot.indexOf(faulty.getKey()) >= 0)
+                    .limit(Message.Records.MAX_RECORD_COUNT)
+                    .map(
+                        faulty ->
+                            forger.signRecord(
+                                forger.findAnchor(page),
+                                choices,
+                                snapshot.getVoterNumber(snapshot.indexOf(faulty.getKey())),
+                                faulty.getValue()))
+                    .toArray(SubmittedRecord[]::new)));
+        return;
+      }
+    }
+  }
+
   private static void sendSets(Adversary adversary) {
+    RecordForger.find(adversary).ifPresent(BlocDissenter::sendRecords);
     for (Batch batch : adversary.process().getLedger().getFinalizedState().getBatches()) {
       if (adversary.getIndex() >= 0 && !batch.hasSheet(adversary.getIndex())) {
         Sheet sheet =
@@ -50,7 +79,7 @@ public final class BlocDissenter implements Behavior {
 
   @Override
   public void send(NodeProcess process, List<String> peerIds, Message message) {
-    if (new Adversary(process).listOwnSheets(message).isEmpty()) {
+    if (!new Adversary(process).hasOwnBallots(message)) {
       process.transmit(peerIds, message);
     }
   }

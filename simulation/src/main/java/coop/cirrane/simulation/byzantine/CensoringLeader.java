@@ -21,9 +21,12 @@ public final class CensoringLeader implements Behavior {
     boolean isCensored =
         message instanceof Claims
             || message instanceof Message.Escalation
+            || message instanceof Message.InputEscalation
             || (censorsSubmissions
-                ? message instanceof Submission
-                : message instanceof Message.Ballots || message instanceof Message.LateVote);
+                ? message instanceof Submission || message instanceof Message.InputSubmission
+                : message instanceof Message.Records
+                    || message instanceof Message.Ballots
+                    || message instanceof Message.LateVote);
     if (!isCensored) {
       Behavior.super.receive(process, peerId, message);
     }

@@ -1,11 +1,14 @@
 package coop.cirrane.simulation.byzantine;
 
+import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.ledger.Batch;
+import coop.cirrane.ledger.page.PageView;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import java.util.List;
@@ -24,7 +27,33 @@ public final class CovertBallotEquivocator implements Behavior {
     adversary.repeat(INTERVAL_MS, () -> sendNextSheet(adversary, usesShares));
   }
 
+  private static void sendNextRecord(RecordForger forger, boolean usesShares) {
+    Adversary adversary = forger.adversary();
+    for (PageView page : forger.listOpenPages()) {
+      if (page.layout().size() > 1
+          && page.getRecordedChoice(adversary.getIndex(), 1) == Choice.BLANK) {
+        boolean isFirst = page.getRecordedChoice(adversary.getIndex(), 0) == Choice.BLANK;
+        SubmittedRecord signed =
+            forger.signRecord(
+                forger.findAnchor(page),
+                RecordForger.createChoices(
+                    page,
+                    position -> !isFirst ? Choice.NO : position == 0 ? Choice.YES : Choice.BLANK));
+        adversary
+            .process()
+            .transmit(
+                adversary.getPeerIds(),
+                usesShares
+                    ? forger.createMessage(RecordForger.invalidateSignature(adversary, signed))
+                    : new Message.InputEscalation(
+                        adversary.getEpoch().number(), Inputs.ofRecord(signed.record())));
+        return;
+      }
+    }
+  }
+
   private static void sendNextSheet(Adversary adversary, boolean usesShares) {
+    RecordForger.find(adversary).ifPresent(forger -> sendNextRecord(forger, usesShares));
     int selfIndex = adversary.getIndex();
     for (Batch batch : adversary.process().getLedger().getFinalizedState().getBatches()) {
       if (selfIndex >= 0
@@ -54,8 +83,7 @@ public final class CovertBallotEquivocator implements Behavior {
 
   @Override
   public void send(NodeProcess process, List<String> peerIds, Message message) {
-    if (new Adversary(process).listOwnSheets(message).isEmpty()
-        && !(message instanceof Message.Claims)) {
+    if (!new Adversary(process).hasOwnBallots(message) && !(message instanceof Message.Claims)) {
       process.transmit(peerIds, message);
     }
   }

@@ -1,5 +1,6 @@
 package coop.cirrane.simulation.byzantine;
 
+import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.BarrierQuery;
 import coop.cirrane.consensus.protocol.Message.ChainRequest;
@@ -41,6 +42,37 @@ public enum Flood {
 
   /** Requires that the adversary is in the current snapshot. */
   public Message createMessage(Adversary adversary) {
+    return RecordForger.find(adversary)
+        .flatMap(this::createInputMessage)
+        .orElseGet(() -> createOtherMessage(adversary));
+  }
+
+  /** Returns the message of a series whose form is another from rules version 4 on. */
+  private Optional<Message> createInputMessage(RecordForger forger) {
+    Adversary adversary = forger.adversary();
+    Epoch epoch = adversary.getEpoch();
+    return Optional.ofNullable(
+        switch (this) {
+          case SHEETS -> forger.createMessage(forger.signUnknownRecord(forger.getVoterNumber()));
+          case RELAYED_SHEETS ->
+              new Message.Records(
+                  epoch.number(),
+                  adversary.drawBoolean(),
+                  List.of(
+                      forger.signUnknownRecord(
+                          adversary.drawInt(epoch.snapshot().nextVoterNumber()))));
+          case PROPOSALS ->
+              new Message.InputSubmission(
+                  epoch.number(),
+                  Inputs.ofProposals(
+                      List.of(adversary.process().createProposal("1", Duration.ZERO))));
+          case REJOINS ->
+              new Message.InputSubmission(epoch.number(), Inputs.ofFence(forger.signFence()));
+          default -> null;
+        });
+  }
+
+  private Message createOtherMessage(Adversary adversary) {
     NodeProcess process = adversary.process();
     Epoch epoch = adversary.getEpoch();
     long epochNumber = epoch.number();

@@ -2,6 +2,7 @@ package coop.cirrane.simulation.byzantine;
 
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.BlockProposal;
+import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.Choice;
@@ -10,12 +11,19 @@ import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.BodyPart;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.NodeSet;
+import coop.cirrane.core.range.RangeRecord;
+import coop.cirrane.core.range.VoterAttestation;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.BlockBuilder;
+import coop.cirrane.ledger.engine.BlockExecutor;
+import coop.cirrane.ledger.engine.EngineBuilder;
+import coop.cirrane.ledger.page.PageView;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import java.util.List;
@@ -84,13 +92,37 @@ public final class InvalidBlockLeader implements Behavior {
               builder -> addForgedBallots(adversary, builder));
       case 2 -> MessageMutator.mutate(adversary, block, Block::read);
       default ->
-          MessageMutator.mutate(adversary, block.getBody(), BlockBody::read)
-              .map(body -> replaceBody(block, body));
+          block.hasParts()
+              ? MessageMutator.mutate(adversary, block.getParts().getLast(), BodyPart::read)
+                  .map(part -> Block.create(List.of(part), hash -> replaceBodyHash(header, hash)))
+              : MessageMutator.mutate(adversary, block.getBody(), BlockBody::read)
+                  .map(body -> Block.create(body, hash -> replaceBodyHash(header, hash)));
     };
+  }
+
+  private static void addForgedRecords(RecordForger forger, BlockExecutor executor) {
+    int nodeCount = forger.adversary().getEpoch().snapshot().nodeCount();
+    for (PageView page : forger.listOpenPages()) {
+      SubmittedRecord own =
+          forger.signRecord(
+              forger.findAnchor(page), RecordForger.createChoices(page, _ -> Choice.YES));
+      var _ =
+          executor.addRecord(
+              new RangeRecord(
+                  own.record().anchor(),
+                  own.record().choices(),
+                  new VoterAttestation.Aggregate(
+                      NodeSet.of(nodeCount, IntStream.range(0, nodeCount)),
+                      forger.adversary().aggregate(own.blsSignature().stream().toList()))));
+    }
   }
 
   /** Adds yes ballots in the name of all nodes. */
   public static void addForgedBallots(Adversary adversary, BlockBuilder builder) {
+    if (builder instanceof EngineBuilder engineBuilder) {
+      RecordForger.find(adversary)
+          .ifPresent(forger -> addForgedRecords(forger, engineBuilder.executor()));
+    }
     int nodeCount = adversary.getEpoch().snapshot().nodeCount();
     for (Batch batch : adversary.process().getLedger().getFinalizedState().getBatches()) {
       Sheet sheet =
@@ -114,27 +146,24 @@ public final class InvalidBlockLeader implements Behavior {
     }
   }
 
-  private static Block replaceBody(Block block, BlockBody body) {
-    BlockHeader header = block.header();
-    return Block.create(
-        body,
-        bodyHash ->
-            new BlockHeader(
-                header.epoch(),
-                header.snapshotHash(),
-                header.view(),
-                header.height(),
-                header.parentView(),
-                header.parentHash(),
-                header.leaderIndex(),
-                header.timestampMs(),
-                bodyHash,
-                header.batchSize(),
-                header.batchRoot(),
-                header.ledgerSize(),
-                header.ledgerRoot(),
-                header.stateHash(),
-                header.nextSnapshotHash(),
-                header.boundaryHash()));
+  private static BlockHeader replaceBodyHash(BlockHeader header, Digest bodyHash) {
+    return new BlockHeader(
+        header.epoch(),
+        header.snapshotHash(),
+        header.view(),
+        header.height(),
+        header.parentView(),
+        header.parentHash(),
+        header.leaderIndex(),
+        header.timestampMs(),
+        bodyHash,
+        header.batchSize(),
+        header.batchRoot(),
+        header.ledgerSize(),
+        header.ledgerRoot(),
+        header.stateHash(),
+        header.nextSnapshotHash(),
+        header.boundaryHash(),
+        header.extension());
   }
 }

@@ -1,8 +1,10 @@
 package coop.cirrane.simulation.byzantine;
 
+import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.Vote;
 import coop.cirrane.consensus.protocol.SharedSet;
+import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -11,6 +13,7 @@ import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Sends some votes, proposals and ballot sets with a wrong or undecodable signature. Either a set's
@@ -29,7 +32,16 @@ public final class InvalidSigner implements Behavior {
               case Message.Ballots ballots ->
                   Adversary.replaceSets(ballots, shared -> forgeSet(adversary, shared));
               case Message.Submission submission when !submission.items().proposals().isEmpty() ->
-                  forgeProposal(process, submission);
+                  new Message.Submission(
+                      submission.epoch(),
+                      BlockBody.ofProposals(
+                          forgeProposal(process, submission.items().proposals())));
+              case Message.Records sent ->
+                  RecordForger.replaceRecords(sent, submitted -> forgeRecord(adversary, submitted));
+              case Message.InputSubmission(long epoch, Inputs inputs)
+                  when !inputs.proposals().isEmpty() ->
+                  new Message.InputSubmission(
+                      epoch, Inputs.ofProposals(forgeProposal(process, inputs.proposals())));
               default -> message;
             });
   }
@@ -41,12 +53,16 @@ public final class InvalidSigner implements Behavior {
         : adversary.invalidateSetSignature(shared);
   }
 
-  private static Message forgeProposal(NodeProcess process, Message.Submission submission) {
-    SignedProposal genuine = submission.items().proposals().getFirst();
+  private static SubmittedRecord forgeRecord(Adversary adversary, SubmittedRecord submitted) {
+    return submitted.blsSignature().isPresent() && adversary.drawBoolean()
+        ? new SubmittedRecord(submitted.record(), Optional.of(drawSignature(adversary)))
+        : RecordForger.invalidateSignature(adversary, submitted);
+  }
+
+  private static List<SignedProposal> forgeProposal(
+      NodeProcess process, List<SignedProposal> genuine) {
     SignedProposal other = process.createProposal("1", Duration.ZERO);
-    return new Message.Submission(
-        submission.epoch(),
-        BlockBody.ofProposals(List.of(new SignedProposal(genuine.proposal(), other.signature()))));
+    return List.of(new SignedProposal(genuine.getFirst().proposal(), other.signature()));
   }
 
   private static BlsSignature drawSignature(Adversary adversary) {

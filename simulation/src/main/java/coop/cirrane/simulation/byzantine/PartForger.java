@@ -2,15 +2,19 @@ package coop.cirrane.simulation.byzantine;
 
 import com.google.common.primitives.ImmutableIntArray;
 import coop.cirrane.consensus.protocol.BlockPart;
+import coop.cirrane.consensus.protocol.BodySegment;
 import coop.cirrane.consensus.protocol.CompactBlock;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.PartId;
+import coop.cirrane.consensus.protocol.SegmentedBlock;
 import coop.cirrane.consensus.protocol.StreamKey;
 import coop.cirrane.consensus.protocol.StreamedInputs;
 import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.epoch.EpochId;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.crypto.Ed25519Signer;
@@ -78,12 +82,41 @@ public final class PartForger implements Behavior {
       if (adversary.drawInt(4) == 0) {
         return adversary.drawDigest().toBytes();
       }
+      if (adversary.getEpoch().rulesVersion() >= RulesVersion.FOURTH) {
+        return part.id().isCompactBlock()
+            ? alterOutline(adversary, ByteReader.decode(part.payload(), SegmentedBlock::read))
+            : alterSegment(adversary, ByteReader.decode(part.payload(), BodySegment::read));
+      }
       return part.id().isCompactBlock()
           ? alterIndexes(adversary, ByteReader.decode(part.payload(), CompactBlock::read))
           : alterInputs(adversary, ByteReader.decode(part.payload(), BlockBody::read));
     } catch (DecodingException e) {
       return part.payload(); // Another faulty node has altered it.
     }
+  }
+
+  private static byte[] alterOutline(Adversary adversary, SegmentedBlock outline) {
+    return new SegmentedBlock(
+            outline.header(),
+            outline.signature(),
+            Math.min(outline.firstIndex() + adversary.drawInt(2), outline.endIndex() - 1),
+            Math.min(outline.endIndex() + adversary.drawInt(2), PartId.COMPACT_BLOCK_INDEX),
+            adversary.drawBoolean() ? outline.lastParts() : List.of())
+        .encode();
+  }
+
+  /** A segment with the right parts and a wrong time or start still gives its block. */
+  private static byte[] alterSegment(Adversary adversary, BodySegment segment) {
+    List<BodyPart> parts = new ArrayList<>(segment.parts());
+    if (adversary.drawBoolean()) {
+      parts.add(new BodyPart.Proposals(List.of(forgeProposal(adversary.process()))));
+    }
+    return new BodySegment(
+            adversary.drawInt(4) == 0 ? adversary.drawDigest() : segment.parentHash(),
+            segment.timestampMs() + adversary.drawInt(3) - 1,
+            Math.min(segment.firstIndex() + adversary.drawInt(2), PartId.COMPACT_BLOCK_INDEX - 1),
+            parts)
+        .encode();
   }
 
   private static byte[] alterIndexes(Adversary adversary, CompactBlock compact) {

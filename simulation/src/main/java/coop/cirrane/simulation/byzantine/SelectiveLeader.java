@@ -2,6 +2,7 @@ package coop.cirrane.simulation.byzantine;
 
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import java.util.BitSet;
@@ -27,6 +28,21 @@ public final class SelectiveLeader implements Behavior {
               false,
               ballots.sets().stream()
                   .filter(shared -> !omittedNodes.get(shared.set().signerIndex()))
+                  .toList()));
+    } else if (message instanceof Message.Records sent && !sent.isForRelay()) {
+      Adversary adversary = new Adversary(process);
+      selectOmittedNodes(adversary);
+      Snapshot snapshot = adversary.getEpoch().snapshot();
+      process.deliver(
+          peerId,
+          new Message.Records(
+              sent.epoch(),
+              false,
+              sent.records().stream()
+                  .filter(
+                      each ->
+                          !omittedNodes.get(
+                              Math.max(0, snapshot.indexOfVoter(each.getVoterNumber()))))
                   .toList()));
     } else {
       process.deliver(peerId, message);

@@ -3,6 +3,7 @@ package coop.cirrane.simulation.byzantine;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.Vote;
 import coop.cirrane.consensus.protocol.SharedSet;
+import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.crypto.ModelledSignatureScheme;
 import coop.cirrane.simulation.cluster.Behavior;
@@ -29,6 +30,15 @@ public final class CancellingSigner implements Behavior {
                   new SharedSet(
                       shared.set(),
                       shared.shares().stream().map(share -> addError(process, share)).toList())));
+    } else if (message instanceof Message.Records sent) {
+      process.transmit(
+          peerIds,
+          RecordForger.replaceRecords(
+              sent,
+              each ->
+                  new SubmittedRecord(
+                      each.record(),
+                      each.blsSignature().map(signature -> addError(process, signature)))));
     } else {
       process.transmit(peerIds, message);
     }
