@@ -131,6 +131,18 @@ class UpgradeToVersion4Test {
   }
 
   @Test
+  void aProposalWhoseDeadlinePassesDuringTheUpgradeExpires() throws InvalidBlockException {
+    TestChain legacy = new TestChain(TestNetwork.createModelled(20, 20, 20, 20, 20));
+    legacy.openBatch(legacy.createProposal(ProposalType.DISPATCH_RULE, "key", "1"));
+    upgradeStore(legacy.network(), legacy.network().genesis(), legacy.store());
+    EngineChain chain = new EngineChain(legacy.network(), (InMemoryLedgerStore) legacy.store());
+    chain.advanceTime(60_001);
+
+    assertEquals(
+        Outcome.EXPIRED, Iterables.getOnlyElement(chain.commitQueuedWork()).decision().outcome());
+  }
+
+  @Test
   void theBoundaryNeedsTheConsentOfTheCharterThreshold() {
     TestNetwork network = TestNetwork.createModelled(25, 25, 25, 20, 5);
     StateMachine legacy = createLegacy(network.genesis(), new InMemoryLedgerStore());
