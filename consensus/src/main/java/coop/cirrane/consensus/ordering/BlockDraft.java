@@ -4,8 +4,8 @@ import coop.cirrane.consensus.dissemination.BodyStreamer;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.mempool.FencePool;
 import coop.cirrane.consensus.mempool.Mempool;
+import coop.cirrane.consensus.records.RecordPacker;
 import coop.cirrane.consensus.records.RecordPool;
-import coop.cirrane.consensus.records.RecordSelection;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.range.RangeRecord;
@@ -25,7 +25,7 @@ final class BlockDraft implements InputPipeline.Draft {
   private final long timestampMs;
   private final Mempool mempool;
   private final FencePool fences;
-  private final RecordSelection records;
+  private final RecordPacker records;
   private final Consumer<Block> onBuilt;
   private boolean hasProposals;
 
@@ -48,12 +48,12 @@ final class BlockDraft implements InputPipeline.Draft {
         (EngineBuilder)
             context.replica.ledger().startBlock(parent, view, context.selfIndex, timestampMs);
     body = streamer.startBody(builder, timestampMs);
-    records = pools.records().startSelection(builder.parent(), this::addRecord);
+    records = pools.records().createPacker(builder.parent(), this::addRecord);
     this.onBuilt = block -> onBuilt.accept(block, body);
   }
 
   private Optional<RecordRefusal> addRecord(RangeRecord record) {
-    body.reserveBytes(RecordSelection.estimateByteCount(record));
+    body.reserveBytes(RecordPacker.estimateByteCount(record));
     return builder.executor().addRecord(record);
   }
 

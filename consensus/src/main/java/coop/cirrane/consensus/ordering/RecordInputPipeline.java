@@ -33,6 +33,7 @@ import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.engine.EngineBuilder;
 import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.ledger.engine.RecordAssessment;
+import coop.cirrane.ledger.engine.TokenBucket;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
@@ -200,7 +201,7 @@ public final class RecordInputPipeline implements InputPipeline {
                 .filter(
                     record ->
                         assess(context.selfIndex, record, tip)
-                            .filter(assessment -> !assessment.isLate())
+                            .filter(assessment -> assessment.bucket() != TokenBucket.LATE)
                             .isPresent()));
     return Stream.concat(
             overdueRecords.map(Inputs::ofRecord), outbox.streamOverdueInputs(sentBeforeMs))
@@ -226,7 +227,7 @@ public final class RecordInputPipeline implements InputPipeline {
         && buildMs - context.getNowMs() < MAX_DRAFT_AGE_MS / 2
         && startedViews.count(view) < BodyStreamer.MAX_BODY_COUNT_PER_VIEW - 1
         && ((isBatchDue && mempool.proposals.hasStagedProposals())
-            || records.countSingleBytes() >= MIN_AHEAD_BYTES)) {
+            || records.countSingleBytes((EngineState) parent) >= MIN_AHEAD_BYTES)) {
       startedViews.add(view);
       draft = createDraft(parent, view, clock.getProposalTimeMs(parent));
     }

@@ -4,6 +4,7 @@ import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.ledger.engine.RecordAssessment;
+import coop.cirrane.ledger.engine.TokenBucket;
 import java.util.Comparator;
 
 /** A record that waits for a leader's block. */
@@ -46,10 +47,11 @@ final class PooledRecord extends ReceivedRecord {
   /** Whether the tallies have shown that it adds a ballot or an offense. */
   boolean isAssessed;
 
-  boolean isLate;
+  /** That of its last assessment. It also selects the record's class of service. */
+  TokenBucket bucket = TokenBucket.PROMPT;
 
-  /** The estimated time that one assessment or execution takes. */
-  long costUs;
+  /** The estimated time in which its assessment has read cold pages. */
+  long readUs;
 
   /** Until this time a record that can join an aggregate waits for equal ones. */
   long holdEndMs = Long.MAX_VALUE;
@@ -83,7 +85,8 @@ final class PooledRecord extends ReceivedRecord {
   /** Takes the assessment of a useful record for a block with the time {@code timestampMs}. */
   void setUseful(EpochContext context, RecordAssessment assessment, long timestampMs) {
     isAssessed = true;
-    isLate = assessment.isLate();
+    bucket = assessment.bucket();
+    boolean isLate = bucket == TokenBucket.LATE;
     long holdMs = computeHoldMs(context.getNodeCount(), isSmall(), isLate);
     long remainingMs = Math.min(assessment.nextDeadlineMs() - timestampMs, Integer.MAX_VALUE);
     endHoldAt(context.getNowMs() + remainingMs - DEADLINE_MARGIN_MS);

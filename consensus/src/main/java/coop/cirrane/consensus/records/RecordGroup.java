@@ -1,11 +1,14 @@
 package coop.cirrane.consensus.records;
 
+import com.google.common.collect.Collections2;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.ledger.engine.EngineState;
+import coop.cirrane.ledger.engine.TokenBucket;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +39,9 @@ final class RecordGroup {
           .recordsBySigner
           .merge(pooled.signerIndex, pooled, (held, added) -> added.isRelayed() ? held : added);
     }
-    markDeciding(groups.values().stream().filter(group -> !group.isLate()).toList(), parent);
+    markDeciding(
+        groups.values().stream().filter(group -> group.getBucket() != TokenBucket.LATE).toList(),
+        parent);
     return groups.values();
   }
 
@@ -90,8 +95,9 @@ final class RecordGroup {
     return recordsBySigner.values();
   }
 
-  boolean isLate() {
-    return getRecords().stream().allMatch(pooled -> pooled.isLate);
+  /** Returns the most urgent bucket of its records. */
+  TokenBucket getBucket() {
+    return Collections.min(Collections2.transform(getRecords(), pooled -> pooled.bucket));
   }
 
   boolean isSmall() {

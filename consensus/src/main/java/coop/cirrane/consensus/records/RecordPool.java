@@ -1,16 +1,18 @@
 package coop.cirrane.consensus.records;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.SubmittedRecord;
-import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.ledger.engine.RecordAssessment;
 import coop.cirrane.ledger.engine.RecordRefusal;
-import coop.cirrane.ledger.page.PageView;
-import java.util.Arrays;
+import coop.cirrane.ledger.engine.TokenBucket;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -29,28 +31,23 @@ import org.jspecify.annotations.Nullable;
 public final class RecordPool {
   private static final long RETENTION_MS = 5_000;
 
-  /** The estimated time of the assessments in one step. */
-  private static final long MAX_ASSESSMENT_US = 20_000;
+  /** The estimated time in which the assessments of one step read cold pages. */
+  private static final long MAX_READ_US_PER_STEP = 10_000;
 
   private final EpochContext context;
   final RecordTable table;
-  final WasteQuota quota;
+  final ColdReadQuota quota;
 
   /** The {@link RecordTable#getRoute routes} that have carried an invalid BLS signature. */
   private final Set<Integer> invalidBlsRoutes = new HashSet<>();
 
-  /** By twice the signer's index, plus 1 for late records, when it may have a token again. */
-  private final long[] retryTimesMs;
-
-  private Digest hotFloorBlockHash = Digest.ZERO;
-  private long hotFloorNumber;
+  /** By bucket and signer, when the signer may have a token again. */
+  private final Table<TokenBucket, Integer, Long> retryTimesMs = HashBasedTable.create();
 
   public RecordPool(EpochContext context) {
     this.context = context;
     table = new RecordTable(context.getNodeCount());
-    quota = new WasteQuota(context);
-    retryTimesMs = new long[2 * context.getNodeCount()];
-    Arrays.fill(retryTimesMs, ReplicaContext.NEVER_MS);
+    quota = new ColdReadQuota(context);
   }
 
   public void addRecords(int senderIndex, List<SubmittedRecord> records) {
@@ -82,12 +79,12 @@ public final class RecordPool {
   /** Assesses another node's escalated record within its sender's quota, and charges that. */
   public Optional<RecordAssessment> assessEscalatedRecord(
       int senderIndex, RangeRecord record, EngineState tip, long timestampMs) {
-    if (!isWithinQuota(senderIndex, record, tip)) {
+    if (!quota.allowsRecord(senderIndex, record, tip)) {
       return Optional.empty();
     }
     RecordAssessment assessment = tip.assessRecord(record, timestampMs);
     if (assessment.refusal().isPresent()) {
-      quota.chargeSender(senderIndex, WasteQuota.estimateCostUs(record, assessment));
+      quota.chargeSender(senderIndex, quota.estimateReadUs(record, tip, assessment));
     }
     return Optional.of(assessment);
   }
@@ -95,48 +92,34 @@ public final class RecordPool {
   /** Compares the new records with the tallies of {@code parent}, and drops the useless ones. */
   public void assessRecords(EngineState parent) {
     long timestampMs = context.replica.getBlockTimeMs(parent);
-    long spentUs = 0;
+    long readUs = 0;
     for (PooledRecord pooled : sortByPriority(listRecords(each -> isAssessable(each, parent)))) {
-      if (spentUs >= MAX_ASSESSMENT_US) {
-        return;
-      }
-      if (isWithinQuota(pooled.senderIndex, pooled.getRecord(), parent)) {
-        RecordAssessment assessment = parent.assessRecord(pooled.getRecord(), timestampMs);
-        pooled.costUs = WasteQuota.estimateCostUs(pooled.getRecord(), assessment);
-        spentUs += pooled.costUs;
+      RangeRecord record = pooled.getRecord();
+      if (isWithinQuota(pooled, parent)
+          && (readUs < MAX_READ_US_PER_STEP || quota.isHot(record, parent))) {
+        RecordAssessment assessment = parent.assessRecord(record, timestampMs);
+        pooled.readUs = quota.estimateReadUs(record, parent, assessment);
+        readUs += pooled.readUs;
         if (assessment.refusal().isEmpty()) {
           pooled.setUseful(context, assessment, timestampMs);
         } else {
-          quota.chargeSender(pooled.senderIndex, pooled.costUs);
-          table.removeRecord(pooled);
+          dropUselessRecord(pooled);
         }
       }
     }
+  }
+
+  void dropUselessRecord(PooledRecord pooled) {
+    quota.chargeSender(pooled.senderIndex, pooled.readUs);
+    table.removeRecord(pooled);
   }
 
   private static boolean isAssessable(PooledRecord pooled, EngineState parent) {
     return !pooled.isAssessed && pooled.getRecord().anchor().height() <= parent.height();
   }
 
-  boolean isWithinQuota(int senderIndex, RangeRecord record, EngineState parent) {
-    return quota.allowsRecord(
-        senderIndex, () -> record.choices().firstNumber() >= getHotFloorNumber(parent));
-  }
-
-  /** Returns the lowest number from which on all pages are hot. */
-  private long getHotFloorNumber(EngineState state) {
-    if (!hotFloorBlockHash.equals(state.blockHash())) {
-      hotFloorBlockHash = state.blockHash();
-      hotFloorNumber = state.nextNumber();
-      while (hotFloorNumber > 0) {
-        PageView page = state.findPage(hotFloorNumber - 1).orElse(null);
-        if (page == null || !page.isHot() || page.layout().firstNumber() >= hotFloorNumber) {
-          break;
-        }
-        hotFloorNumber = page.layout().firstNumber();
-      }
-    }
-    return hotFloorNumber;
+  private boolean isWithinQuota(PooledRecord pooled, EngineState parent) {
+    return quota.allowsRecord(pooled.senderIndex, pooled.getRecord(), parent);
   }
 
   /**
@@ -150,7 +133,7 @@ public final class RecordPool {
       dueMs =
           Math.min(
               dueMs,
-              isWithinQuota(pooled.senderIndex, pooled.getRecord(), parent)
+              isWithinQuota(pooled, parent)
                   ? Math.max(pooled.isAssessed ? pooled.dueMs : nowMs, getRetryMs(pooled))
                   : nowMs + Tuning.TICK_INTERVAL_MS);
     }
@@ -159,15 +142,28 @@ public final class RecordPool {
         : dueMs;
   }
 
-  /** Returns about the bytes that a block could take now, without the possible aggregates. */
-  public int countSingleBytes() {
-    return listRecords(pooled -> isReady(pooled) && !canAggregate(pooled)).stream()
-        .mapToInt(pooled -> RecordSelection.estimateByteCount(pooled.getRecord()))
+  /** Returns about the bytes of {@link #listEarlySingles}. */
+  public int countSingleBytes(EngineState parent) {
+    return listEarlySingles(parent).stream()
+        .mapToInt(pooled -> RecordPacker.estimateByteCount(pooled.getRecord()))
         .sum();
   }
 
+  /**
+   * Returns the records that gain nothing from waiting, because they can join no aggregate. It
+   * leaves out a backlog, which shares the ledger's budget with prompt records that are yet to
+   * come.
+   */
+  List<PooledRecord> listEarlySingles(EngineState parent) {
+    return listRecords(
+        pooled ->
+            isReady(pooled, parent)
+                && !canAggregate(pooled)
+                && pooled.bucket != TokenBucket.BACKLOG);
+  }
+
   Collection<RecordGroup> listGroups(EngineState parent) {
-    return RecordGroup.createGroups(listRecords(this::isReady), parent);
+    return RecordGroup.createGroups(listRecords(pooled -> isReady(pooled, parent)), parent);
   }
 
   List<PooledRecord> listRecords(Predicate<PooledRecord> isSelected) {
@@ -176,30 +172,36 @@ public final class RecordPool {
         .toList();
   }
 
-  /** Puts late records last, since they decide nothing. */
+  /** Puts prompt records first, so that no backlog delays them, and late records last. */
   List<PooledRecord> sortByPriority(List<PooledRecord> records) {
     long nowMs = context.getNowMs();
     return records.stream()
         .sorted(
-            Comparator.<PooledRecord, Boolean>comparing(pooled -> pooled.isLate)
+            Comparator.<PooledRecord, TokenBucket>comparing(pooled -> pooled.bucket)
                 .thenComparingLong(pooled -> -pooled.computePriority(context, nowMs)))
         .toList();
   }
 
-  boolean isReady(PooledRecord pooled) {
-    return pooled.isAssessed && getRetryMs(pooled) <= context.getNowMs();
+  boolean isReady(PooledRecord pooled, EngineState parent) {
+    return pooled.isAssessed
+        && getRetryMs(pooled) <= context.getNowMs()
+        && isWithinQuota(pooled, parent);
   }
 
   private long getRetryMs(PooledRecord pooled) {
-    return retryTimesMs[getRetryIndex(pooled)];
+    return requireNonNullElse(
+        retryTimesMs.get(pooled.bucket, pooled.signerIndex), ReplicaContext.NEVER_MS);
   }
 
-  void onTokenMissing(PooledRecord pooled) {
-    retryTimesMs[getRetryIndex(pooled)] = context.getNowMs() + Tuning.TICK_INTERVAL_MS;
-  }
-
-  private static int getRetryIndex(PooledRecord pooled) {
-    return 2 * pooled.signerIndex + (pooled.isLate ? 1 : 0);
+  /** Each further offer could read cold pages again, so it waits for the token. */
+  void onTokenMissing(PooledRecord pooled, EngineState parent) {
+    long waitMs =
+        parent.getTokenWaitMs(
+            pooled.bucket, pooled.signerIndex, context.replica.getBlockTimeMs(parent));
+    retryTimesMs.put(
+        pooled.bucket,
+        pooled.signerIndex,
+        context.getNowMs() + Math.max(waitMs, Tuning.TICK_INTERVAL_MS));
   }
 
   boolean canAggregate(PooledRecord pooled) {
@@ -212,9 +214,9 @@ public final class RecordPool {
   }
 
   /** Starts to fill a block. {@code addRecord} offers it a record with a valid signature. */
-  public RecordSelection startSelection(
+  public RecordPacker createPacker(
       EngineState parent, Function<RangeRecord, Optional<RecordRefusal>> addRecord) {
-    return new RecordSelection(context, this, parent, addRecord);
+    return new RecordPacker(context, this, parent, addRecord);
   }
 
   /** Drops what no block has taken in time. A signer resends what is still unrecorded. */

@@ -21,6 +21,7 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.Ledger;
+import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.engine.BlockExecutor;
 import coop.cirrane.ledger.engine.EngineChain;
 import coop.cirrane.ledger.page.PageView;
@@ -46,7 +47,11 @@ final class PoolFixture {
   }
 
   PoolFixture(int[] weights) {
-    chain = EngineChain.createFenced(weights);
+    this(TestNetwork.createModelled(weights));
+  }
+
+  PoolFixture(TestNetwork network) {
+    chain = EngineChain.createFenced(network);
     NodeInfo self = chain.getSnapshot().getNode(0);
     Host host = Reflection.newProxy(Host.class, (_, _, _) -> chain.getTimeMs());
     SignatureScheme scheme =
@@ -116,9 +121,9 @@ final class PoolFixture {
     return dueMs == Long.MAX_VALUE ? dueMs : Math.max(0, dueMs - chain.getTimeMs());
   }
 
-  RecordSelection startSelection(BlockExecutor executor) {
+  RecordPacker createPacker(BlockExecutor executor) {
     pool.assessRecords(chain.getState());
-    return pool.startSelection(
+    return pool.createPacker(
         chain.getState(),
         record -> {
           offerCount++;
@@ -130,7 +135,7 @@ final class PoolFixture {
   @CanIgnoreReturnValue
   List<RangeRecord> commitBlock() {
     return chain
-        .commitBlock(executor -> startSelection(executor).takeRecords(false))
+        .commitBlock(executor -> createPacker(executor).takeRecords(false))
         .block()
         .getParts()
         .stream()

@@ -102,6 +102,34 @@ class RecordPoolLoadTest {
     assertEquals(101, fixture.ed25519CheckCount);
   }
 
+  /** The backlog exceeds both the cold load of a block and its signer's tokens. */
+  @Test
+  void aBacklogOnColdPagesDelaysNoPromptRecordOfItsSigner() {
+    PoolFixture fixture =
+        new PoolFixture(IntStream.range(0, 600).map(index -> index == 1 ? 1 : 100).toArray());
+    int pageCount = 700;
+    for (int pageIndex = 0; pageIndex < pageCount; pageIndex++) {
+      fixture.openProposals(4, 600_000);
+    }
+    fixture.makePagesCold();
+    for (int offset = 0; offset < 4; offset++) {
+      for (int half = 0; half < 2; half++) {
+        fixture.send(
+            1, fixture.signSingle(2L * pageCount * half + offset, "y---".repeat(pageCount / 2), 1));
+      }
+    }
+    for (int count = 0; count < 4; count++) {
+      fixture.chain.advanceTime(25);
+      long number = fixture.openProposal();
+      fixture.pool.assessRecords(fixture.chain.getState());
+      fixture.send(1, fixture.signSingle(number, "y", 1));
+      fixture.commitBlock();
+      assertEquals(Choice.YES, fixture.getRecordedChoice(number, 1));
+    }
+    fixture.commitDueBlocks();
+    assertEquals(Choice.YES, fixture.getRecordedChoice(4L * pageCount - 1, 1));
+  }
+
   @Test
   void variantsOfOneBallotCostFewVerifications() {
     PoolFixture fixture = new PoolFixture(100);
@@ -141,7 +169,7 @@ class RecordPoolLoadTest {
     assertTrue(examinedCount * coldLoad <= 55_000_000, examinedCount + " records were examined");
 
     long number = fixture.openProposal();
-    fixture.send(50, fixture.signSingle(number, "y", 50));
+    fixture.send(0, fixture.signSingle(number, "y", 50));
     assertEquals(1, fixture.commitBlock().size());
 
     fixture.send(51, fixture.signSingle(0, text, 51));

@@ -178,11 +178,11 @@ class RecordPoolTest {
   @Test
   void anAbandonedBlockReturnsItsRecords() {
     fixture.send(5, fixture.signSingle(fixture.openProposal(), "y", 5));
-    RecordSelection selection = fixture.startSelection(fixture.chain.startBlock());
-    selection.takeSingles();
+    RecordPacker packer = fixture.createPacker(fixture.chain.startBlock());
+    packer.takeSingles();
     assertEquals(Long.MAX_VALUE, fixture.getWaitMs());
 
-    selection.restoreRecords();
+    packer.restoreRecords();
     assertEquals(1, fixture.commitDueBlocks().size());
     assertEquals(1, fixture.ed25519CheckCount);
   }

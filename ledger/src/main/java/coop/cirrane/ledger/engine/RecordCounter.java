@@ -77,7 +77,7 @@ final class RecordCounter {
         bestGain = gain;
         payerIndex = nodeIndex;
         if (gain == PageEditor.Gain.OPEN) {
-          bucket = tokenCount == 1 ? TokenBucket.PROMPT : TokenBucket.BACKLOG;
+          bucket = resolved.getOpenBucket();
         }
       } else if (gain == bestGain
           && payerIndex >= 0

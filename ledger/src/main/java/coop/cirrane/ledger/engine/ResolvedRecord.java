@@ -163,7 +163,16 @@ final class ResolvedRecord {
     for (Slice slice : slices) {
       deadlineMs = Math.min(deadlineMs, slice.page.layout().findNextDeadlineMs(timestampMs));
     }
-    return new RecordAssessment(Optional.ofNullable(found), isLate, deadlineMs, coldLoad);
+    return new RecordAssessment(
+        Optional.ofNullable(found),
+        isLate ? TokenBucket.LATE : getOpenBucket(),
+        deadlineMs,
+        coldLoad);
+  }
+
+  /** Returns the bucket that pays if the record adds a ballot on an open proposal. */
+  TokenBucket getOpenBucket() {
+    return countTokens() == 1 ? TokenBucket.PROMPT : TokenBucket.BACKLOG;
   }
 
   int countTokens() {

@@ -6,6 +6,7 @@ import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.ledger.engine.RecordRefusal;
+import coop.cirrane.ledger.engine.TokenBucket;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -18,7 +19,7 @@ import java.util.Set;
 import java.util.function.Function;
 
 /** Moves a pool's records into one block, within limits that keep the block quick to spread. */
-public final class RecordSelection {
+public final class RecordPacker {
   private static final int MAX_AGGREGATE_COUNT = 16;
 
   /** So many aggregates of small records need only a few signers, since they save disk space. */
@@ -32,7 +33,7 @@ public final class RecordSelection {
   /** The share of an anchor, and an Ed25519 attestation. */
   private static final int FIXED_RECORD_BYTES = 112;
 
-  /** What the records of one class, late or not, may still use. */
+  /** What the records of one bucket may still use. */
   private static final class Capacity {
     int recordCount;
     int byteCount;
@@ -51,16 +52,17 @@ public final class RecordSelection {
   private final RecordPool pool;
   private final EngineState parent;
   private final Function<RangeRecord, Optional<RecordRefusal>> addRecord;
-  private final Capacity openCapacity = new Capacity(1_024, 384 << 10);
+  private final Capacity promptCapacity = new Capacity(1_024, 384 << 10);
+  private final Capacity backlogCapacity = new Capacity(256, 192 << 10);
   private final Capacity lateCapacity = new Capacity(768, 192 << 10);
-  private final Multiset<Integer> offeredSigners = HashMultiset.create();
+  private final Multiset<List<?>> offeredSigners = HashMultiset.create();
 
   /** The signers with a record that the chain has made redundant since its assessment. */
   private final BitSet redundantSigners = new BitSet();
 
   private final List<PooledRecord> takenRecords = new ArrayList<>();
 
-  RecordSelection(
+  RecordPacker(
       EpochContext context,
       RecordPool pool,
       EngineState parent,
@@ -82,7 +84,7 @@ public final class RecordSelection {
 
   /** Takes the records that gain nothing from waiting, because they can join no aggregate. */
   public void takeSingles() {
-    takeSingles(pool.listRecords(pooled -> pool.isReady(pooled) && !pool.canAggregate(pooled)));
+    takeSingles(pool.listEarlySingles(parent));
   }
 
   /** Takes all records but those that wait for equal ones. With {@code endsHolds}, none waits. */
@@ -118,17 +120,17 @@ public final class RecordSelection {
   }
 
   private List<RecordGroup> sortByPriority(Collection<RecordGroup> groups, long nowMs) {
-    record Ranked(RecordGroup group, boolean isLate, long priority) {}
+    record Ranked(RecordGroup group, TokenBucket bucket, long priority) {}
     return groups.stream()
         .map(
             group ->
                 new Ranked(
                     group,
-                    group.isLate(),
+                    group.getBucket(),
                     group.getRecords().stream()
                         .mapToLong(pooled -> pooled.computePriority(context, nowMs))
                         .sum()))
-        .sorted(Comparator.comparing(Ranked::isLate).thenComparingLong(each -> -each.priority()))
+        .sorted(Comparator.comparing(Ranked::bucket).thenComparingLong(each -> -each.priority()))
         .map(Ranked::group)
         .toList();
   }
@@ -148,9 +150,9 @@ public final class RecordSelection {
   private void takeSingles(List<PooledRecord> records) {
     List<PooledRecord> chunk = new ArrayList<>();
     for (PooledRecord pooled : pool.sortByPriority(records)) {
-      if (isOfferable(pooled)
-          && offeredSigners.count(pooled.signerIndex) < MAX_SINGLES_PER_SIGNER) {
-        offeredSigners.add(pooled.signerIndex);
+      List<?> signerBucket = List.of(pooled.signerIndex, pooled.bucket.ordinal());
+      if (isOfferable(pooled) && offeredSigners.count(signerBucket) < MAX_SINGLES_PER_SIGNER) {
+        offeredSigners.add(signerBucket);
         chunk.add(pooled);
       }
       if (chunk.size() == ReceivedRecord.VERIFICATION_CHUNK_SIZE) {
@@ -175,13 +177,15 @@ public final class RecordSelection {
   }
 
   private boolean isOfferable(PooledRecord pooled) {
-    return !getCapacity(pooled).isExhausted()
-        && pool.isReady(pooled)
-        && pool.isWithinQuota(pooled.senderIndex, pooled.getRecord(), parent);
+    return !getCapacity(pooled).isExhausted() && pool.isReady(pooled, parent);
   }
 
   private Capacity getCapacity(PooledRecord pooled) {
-    return pooled.isLate ? lateCapacity : openCapacity;
+    return switch (pooled.bucket) {
+      case PROMPT -> promptCapacity;
+      case BACKLOG -> backlogCapacity;
+      case LATE -> lateCapacity;
+    };
   }
 
   private void offerRecord(RangeRecord record, List<PooledRecord> members) {
@@ -196,11 +200,11 @@ public final class RecordSelection {
         members.forEach(pool.table::removeRecord);
       }
       case BLOCK_FULL -> capacity.recordCount = 0;
-      case NO_TOKEN -> members.forEach(pool::onTokenMissing);
+      case NO_TOKEN -> members.forEach(pooled -> pool.onTokenMissing(pooled, parent));
       case FUTURE_ANCHOR -> members.forEach(pooled -> pooled.isAssessed = false);
       case UNKNOWN_SIGNER, FENCED, UNUSABLE_ANCHOR, NOTHING_NEW, TOO_LARGE -> {
         redundantSigners.set(first.signerIndex);
-        pool.quota.chargeSender(first.senderIndex, first.costUs + WasteQuota.SIGNATURE_COST_US);
+        pool.dropUselessRecord(first);
         members.forEach(pool.table::removeRecord);
       }
     }
