@@ -2,6 +2,7 @@ import { createTallyChart } from "./bars.js";
 import { createBadge, createCode, createFields, createNote, createProse } from "./dom.js";
 import { createChangeTable } from "./changes.js";
 import { formatInteger, formatTime } from "./format.js";
+import { describeRead } from "./read-facts.js";
 import { createVoteTable } from "./votes.js";
 
 /** @typedef {ReturnType<typeof import("../../verifier-js/src/index.js").verifyProof>} Result */
@@ -39,6 +40,7 @@ export function describeProof(result) {
       voteTable.element,
     ];
   }
+  if (result.kind === "value" || result.kind === "keys" || result.kind === "history") return describeRead(result);
   if (result.kind === "evidence") {
     const fields = {
       Offense: result.offense_kind,

@@ -9,7 +9,7 @@ import { join } from "node:path";
 import { after, afterEach, test } from "node:test";
 import { chromium } from "playwright-core";
 import { parseGenesis } from "../../verifier-js/src/index.js";
-import { getVectorPath, readJsonVector } from "../../verifier-js/test/vectors.js";
+import { getVectorPath, readJsonVector, readVector } from "../../verifier-js/test/vectors.js";
 import { startDevnet } from "./devnet.js";
 
 const MARKUP_KEY = '<img src=x onerror="document.title=1">&\u202eevil';
@@ -272,6 +272,21 @@ test("lists an epoch change, and verifies a receipt across it", async () => {
   await waitForText("node-d: weight from 187 to 227");
   await page.getByRole("link", { name: "node-d, proposed by birch" }).click();
   await waitForText("Download receipt");
+});
+
+test("shows the answer of each proved read", async () => {
+  await openPage("verify");
+  await page.getByLabel("Genesis file").setInputFiles(getVectorPath("values/genesis.json"));
+  await page.getByLabel("Genesis hash").fill(parseGenesis(readVector("values/genesis.json")).ledgerId);
+  for (const line of readVector("values/cases.jsonl").toString().trimEnd().split("\n")) {
+    const { description, answer, proof } = JSON.parse(line);
+    const file = { name: "proof.json", mimeType: "application/json", buffer: Buffer.from(JSON.stringify(proof)) };
+    await page.getByLabel("Drop a receipt").setInputFiles(file);
+    const verdict = (await page.locator(".alert:not(.open)").textContent()) ?? "";
+    assert.match(verdict, answer ? /^Valid proof of/ : /^Invalid/, description);
+    const rows = answer?.filter((/** @type {string} */ row) => !row.startsWith("next ")) ?? [];
+    assert.equal(await page.locator("main tbody tr").count(), rows.length, description);
+  }
 });
 
 test("agrees with every test vector in the browser", async () => {

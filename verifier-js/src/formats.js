@@ -123,23 +123,30 @@ const EXTENSION_FIELDS = {
 };
 export const PROPOSAL_EXTENSION = defineRecord({ further_changes: defineList(KEY_CHANGE), ...EXTENSION_FIELDS });
 // The JSON form only: proposal.js derives the encoding from the two layouts above.
+const PROPOSAL_FIELDS = { ...PROPOSER_FIELDS, ...EXTENSION_FIELDS, deadline_ms: DEADLINE, nonce: NONCE };
 const SIGNED_PROPOSAL_FIELDS = {
-  ...PROPOSER_FIELDS,
-  ...EXTENSION_FIELDS,
-  deadline_ms: DEADLINE,
-  nonce: NONCE,
+  ...PROPOSAL_FIELDS,
   set_index: defineCount(),
   set_size: defineCount(1, MAX_BATCH_SIZE),
   set_path: defineList(HASH, Math.log2(MAX_BATCH_SIZE)),
   signature: ED25519_SIGNATURE,
 };
-const SIGNED_PROPOSAL = defineUnion(
-  {
-    single: defineRecord({ ...KEY_CHANGE_FIELDS, ...SIGNED_PROPOSAL_FIELDS }),
-    multiple: defineRecord({ changes: defineList(KEY_CHANGE, MAX_NODE_COUNT, 2), ...SIGNED_PROPOSAL_FIELDS }),
-  },
-  (object) => ("changes" in object ? "multiple" : "single"),
-);
+
+/**
+ * @template {Record<string, import("./codec.js").Codec<any>>} F
+ * @param {F} fields those besides the changes
+ */
+function defineProposal(fields) {
+  return defineUnion(
+    {
+      single: defineRecord({ ...KEY_CHANGE_FIELDS, ...fields }),
+      multiple: defineRecord({ changes: defineList(KEY_CHANGE, MAX_NODE_COUNT, 2), ...fields }),
+    },
+    (object) => ("changes" in object ? "multiple" : "single"),
+  );
+}
+export const PROPOSAL = defineProposal(PROPOSAL_FIELDS);
+const SIGNED_PROPOSAL = defineProposal(SIGNED_PROPOSAL_FIELDS);
 
 const HEADER_FIELDS = {
   epoch: I64,
@@ -517,7 +524,7 @@ export const ENTRY_PAGE = defineRecord({
  * @typedef {ValueOf<typeof LATE_RECORD>} LateRecord
  * @typedef {ValueOf<typeof CLAIM>} Claim
  * @typedef {ValueOf<typeof KEY_CHANGE>} KeyChange
- * @typedef {ValueOf<typeof SIGNED_PROPOSAL>} Proposal
+ * @typedef {ValueOf<typeof PROPOSAL>} Proposal
  * @typedef {ValueOf<typeof RECEIPT>} Receipt
  * @typedef {ValueOf<typeof RANGE_RECEIPT>} RangeReceipt
  * @typedef {ValueOf<typeof RANGE_RECORD>} RangeRecord

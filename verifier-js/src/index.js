@@ -21,6 +21,8 @@ import { completeBase } from "./proof-base.js";
 import { verifyMemberSignatures } from "./proposal.js";
 import { verifyRangeReceipt } from "./range-receipt.js";
 import { verifyReceipt } from "./receipt.js";
+import { VALUE_PROOF } from "./value-formats.js";
+import { verifyValueProof } from "./values.js";
 import { createSnapshot } from "./snapshot.js";
 
 export { FormatError, MissingProofError, NotAProofError, UnsupportedRulesError, VerificationError } from "./errors.js";
@@ -113,6 +115,11 @@ export function verifyProof(genesis, bytes, requiredHead, link, transitions) {
     );
   const isEvidence = "evidence" in document && !("entry" in document || "records" in document);
   checkFormat(!(isEvidence && requiredHead), "evidence has no head to compare with the required head");
+  // A later head would say that the answer still holds.
+  checkFormat(
+    !("query" in document && requiredHead),
+    "a proved read holds only at its own head, so it takes no required head",
+  );
   const isPage = "entries" in document && !("evidence" in document || "old_head" in document);
   checkFormat(!isPage || !Array.isArray(document.entries) || document.entries.length > 0, "the page holds no entries");
   try {
@@ -176,6 +183,11 @@ function verifyAgainstOwnHead(genesis, document, transitionLists) {
   if ("proposal" in document || "entry" in document) {
     const receipt = RECEIPT.parse(document, "receipt");
     return { chain: receipt, result: verifyReceipt(genesis, receipt) };
+  }
+  if ("query" in document) {
+    const proof = VALUE_PROOF.parse(document, "proof");
+    verifyHead(genesis, proof);
+    return { chain: proof, result: { ...verifyValueProof(proof), ...describeHead(proof.head) } };
   }
   if ("old_head" in document) {
     const proof = CONSISTENCY_PROOF.parse(document, "proof");

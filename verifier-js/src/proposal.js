@@ -28,14 +28,19 @@ function isExtended(proposal) {
 
 /** @param {Proposal} proposal */
 export function computeProposalId(proposal) {
+  return hashTagged(isExtended(proposal) ? "extended_proposal_id" : "proposal_id", encodeProposal(proposal));
+}
+
+/** @param {Proposal} proposal */
+export function encodeProposal(proposal) {
   const changes = listChanges(proposal);
   const basic = BASIC_PROPOSAL.encode({ ...proposal, ...changes[0], expected_version: changes[0].expected_version });
-  if (!isExtended(proposal)) return hashTagged("proposal_id", basic);
+  if (!isExtended(proposal)) return basic;
   const encoding = "00" + basic + PROPOSAL_EXTENSION.encode({ ...proposal, further_changes: changes.slice(1) });
   checkProof(encoding.length <= 2 * MAX_PROPOSAL_BYTES, `proposal exceeds ${MAX_PROPOSAL_BYTES} bytes`);
   const typedKeys = new Set(changes.map(({ type, key }) => `${type} ${key}`));
   checkProof(typedKeys.size === changes.length, "proposal.changes sets one key twice");
-  return hashTagged("extended_proposal_id", encoding);
+  return encoding;
 }
 
 /**
