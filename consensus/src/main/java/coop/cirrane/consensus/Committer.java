@@ -106,6 +106,7 @@ final class Committer {
     shared.chainConflicts.forEach(ChainConflicts::runChecks);
 
     shared.blockClock.onCommitted();
+    shared.fence.onCommitted(executed, head.isPresent());
     shared.recovery.onCommitted(executed, head);
     replica.listener().onCommitted(executed, head);
     if (block.header().closesEpoch()) {

@@ -2,12 +2,14 @@ package coop.cirrane.consensus;
 
 import coop.cirrane.consensus.ballot.BallotCaster;
 import coop.cirrane.consensus.ballot.BallotRelay;
+import coop.cirrane.consensus.casting.CastingEpoch;
 import coop.cirrane.consensus.dissemination.Disseminator;
 import coop.cirrane.consensus.dissemination.PartReceiver;
 import coop.cirrane.consensus.dissemination.Relay;
 import coop.cirrane.consensus.evidence.ClaimExchange;
 import coop.cirrane.consensus.evidence.EquivocationDetector;
 import coop.cirrane.consensus.host.BlockStage;
+import coop.cirrane.consensus.host.Caster;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.LeaderTargets;
 import coop.cirrane.consensus.host.Tuning;
@@ -51,6 +53,7 @@ import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.epoch.RulesVersion;
+import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
@@ -60,7 +63,6 @@ import coop.cirrane.ledger.LedgerState;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * One epoch's consensus components. Messages change their state and request an advance, in which
@@ -78,7 +80,11 @@ final class EpochInstance {
   final CertificateStore certificates;
   final BlockTree tree;
   private final EquivocationDetector detector;
+  private final Caster caster;
+
+  /** The {@link #caster} of rules versions 1 to 3. Later it holds nothing. */
   private final BallotCaster ballotCaster;
+
   private final Pacemaker pacemaker;
   private final Voter voter;
   final ClaimExchange claimExchange;
@@ -149,6 +155,7 @@ final class EpochInstance {
     ballotCaster =
         new BallotCaster(context, certificates, tree, ballotRelay, recovery, shared.ownBallots);
     recordSender = new RecordSender(context);
+    caster = hasRecords() ? shared.recordCaster : ballotCaster;
     pipeline = createPipeline();
     proposer =
         new Proposer(
@@ -178,8 +185,12 @@ final class EpochInstance {
             escalatedInput);
   }
 
+  private boolean hasRecords() {
+    return context.epoch.rulesVersion() >= RulesVersion.FOURTH;
+  }
+
   private InputPipeline createPipeline() {
-    return context.epoch.rulesVersion() >= RulesVersion.FOURTH
+    return hasRecords()
         ? new RecordInputPipeline(
             context,
             tree,
@@ -187,7 +198,7 @@ final class EpochInstance {
             disseminator,
             outbox,
             recordSender,
-            _ -> Stream.empty(),
+            shared.recordCaster::streamOverdueRecords,
             this::proposeSoon)
         : new LegacyInputPipeline(
             context,
@@ -225,7 +236,17 @@ final class EpochInstance {
 
   void startEpoch() {
     outbox.onEpochStarted(context, submissions);
-    recovery.onEpochStarted(context, certificates, tree, submissions::submitRejoin, voter::disable);
+    if (hasRecords()) {
+      shared.recordCaster.onEpochStarted(
+          new CastingEpoch(context, tree, recordSender, submissions::submitFence));
+    }
+    recovery.onEpochStarted(
+        context,
+        certificates,
+        tree,
+        submissions::submitRejoin,
+        submissions::submitFence,
+        voter::disable);
     if (recovery.isComplete()) {
       enableSigning(0);
     }
@@ -358,7 +379,7 @@ final class EpochInstance {
   private void onExecuted(PendingBlock pending) {
     if (pending.getExecuted() != null && !pending.header().isTail()) {
       context.replica.listener().onBlockStage(pending.view(), BlockStage.EXECUTED);
-      pending.getExecuted().openedBatch().ifPresent(ballotCaster::onBatchOpened);
+      caster.onExecuted(pending.getExecuted());
     }
   }
 
@@ -455,9 +476,7 @@ final class EpochInstance {
 
   void signDueVotes() {
     // Ballots go first: they take little time, and the check of the block would share their core.
-    if (isSigningEnabled()) {
-      ballotCaster.castBallots();
-    }
+    caster.castBallots(isSigningEnabled());
     voter.signDueVotes();
   }
 
@@ -488,7 +507,7 @@ final class EpochInstance {
       targets = newTargets;
       context.setTargets(targets);
       outbox.onTargetsChanged();
-      ballotCaster.resendBallots(targets);
+      caster.resendBallots(targets);
     }
     if (followedWindow != certificates.getCurrentWindow()) {
       followedWindow = certificates.getCurrentWindow();
@@ -521,8 +540,7 @@ final class EpochInstance {
     certificates.onCommitted(block.view());
     claimExchange.onCommitted(executed);
     tree.prune();
-    executed.openedBatch().ifPresent(ballotCaster::onBatchOpened);
-    ballotCaster.onCommitted(executed);
+    caster.onCommitted(executed);
     pipeline.onCommitted(executed);
 
     submissions.onCommitted(block, head);
@@ -534,7 +552,7 @@ final class EpochInstance {
     heartbeats.sendIfDue();
     pipeline.runTick();
     if (!CatchUpRules.isLagging(certificates) && context.selfIndex >= 0) {
-      ballotCaster.resendBallots(targets);
+      caster.resendBallots(targets);
     }
     escalator.escalateIfDue();
     shared.clockProbe.tick(
@@ -548,7 +566,7 @@ final class EpochInstance {
   }
 
   void runMaintenance() {
-    ballotCaster.runMaintenance();
+    caster.runMaintenance();
     pipeline.runMaintenance();
     ballotRelay.runMaintenance();
     epochRequester.runMaintenance(ballotCaster.hasUnsignableChoice());
@@ -561,7 +579,7 @@ final class EpochInstance {
   }
 
   void onBoundaryCommitted(ExecutedBlock executed) {
-    ballotCaster.onCommitted(executed);
+    caster.onCommitted(executed);
     context.close();
   }
 
@@ -576,6 +594,11 @@ final class EpochInstance {
   void castBallots(List<DeferredChoice> choices) {
     ballotCaster.addChoices(choices);
     scheduleAdvance();
+  }
+
+  boolean castChoices(RangeChoices choices) {
+    scheduleAdvance();
+    return context.isOpen() && shared.recordCaster.addChoices(choices);
   }
 
   void yieldLeadership() {

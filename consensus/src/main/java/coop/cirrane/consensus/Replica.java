@@ -23,6 +23,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.Ledger;
@@ -112,6 +113,16 @@ public final class Replica {
   public void castBallots(List<DeferredChoice> choices) {
     StepLoop started = getLoop();
     started.runStep(() -> started.getInstance().castBallots(choices));
+  }
+
+  /**
+   * Casts choices that the {@link PagePolicy} has deferred, on numbers that final blocks have
+   * opened. A number's first choice stands, and one after the deadline is dropped. Returns false if
+   * the caller must repeat the call later, because this node has no vote or too many choices await
+   * a block.
+   */
+  public boolean castChoices(RangeChoices choices) {
+    return getLoop().computeInStep(() -> getLoop().getInstance().castChoices(choices));
   }
 
   /**

@@ -1,6 +1,8 @@
 package coop.cirrane.consensus;
 
 import coop.cirrane.consensus.ballot.OwnBallots;
+import coop.cirrane.consensus.casting.OwnFence;
+import coop.cirrane.consensus.casting.RecordCaster;
 import coop.cirrane.consensus.evidence.ChainConflicts;
 import coop.cirrane.consensus.evidence.ClaimLog;
 import coop.cirrane.consensus.evidence.RetentionClock;
@@ -42,13 +44,17 @@ final class SharedComponents {
   final ClaimLog claimLog;
   final List<ChainConflicts> chainConflicts;
   final OwnBallots ownBallots;
+  final OwnFence fence;
+  final RecordCaster recordCaster;
 
   private Optional<ChainComparator.Fork> fork = Optional.empty();
 
   SharedComponents(ReplicaContext replica, List<JournalRecord> journalRecords) {
     this.replica = replica;
     outbox = new Outbox(replica, this::logEvidence);
-    recovery = new Recovery(replica, journalRecords);
+    fence = new OwnFence(replica);
+    recordCaster = new RecordCaster(fence);
+    recovery = new Recovery(replica, journalRecords, fence);
     claimLog = new ClaimLog(replica, retentionClock, outbox::streamEvidence);
     chainConflicts =
         Stream.of(BallotChecks.Kind.values())

@@ -1,5 +1,7 @@
 package coop.cirrane.consensus;
 
+import coop.cirrane.consensus.ballotsigning.BallotRequest;
+import coop.cirrane.consensus.ballotsigning.BallotResult;
 import coop.cirrane.consensus.host.ClaimChunk;
 import coop.cirrane.consensus.host.Host;
 import coop.cirrane.consensus.protocol.Message;
@@ -65,6 +67,11 @@ record SteppingHost(
   public void sign(SigningRequest request, Consumer<SigningResult> onResult) {
     onSigningRequest.accept(request);
     host.sign(request, result -> runStep.accept(() -> onResult.accept(result)));
+  }
+
+  @Override
+  public void signBallot(BallotRequest request, Consumer<BallotResult> onResult) {
+    host.signBallot(request, result -> runStep.accept(() -> onResult.accept(result)));
   }
 
   @Override

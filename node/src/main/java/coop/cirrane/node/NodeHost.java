@@ -1,6 +1,10 @@
 package coop.cirrane.node;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import coop.cirrane.consensus.ballotsigning.BallotRequest;
+import coop.cirrane.consensus.ballotsigning.BallotResult;
 import coop.cirrane.consensus.host.ClaimChunk;
 import coop.cirrane.consensus.host.Host;
 import coop.cirrane.consensus.protocol.Message;
@@ -11,6 +15,7 @@ import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.node.disk.BlockLog;
 import coop.cirrane.node.disk.ClaimFiles;
 import coop.cirrane.node.runtime.ReplicaThread;
+import coop.cirrane.node.signer.JournaledSigners;
 import coop.cirrane.node.signer.SigningService;
 import coop.cirrane.node.transport.PeerTransport;
 import io.micrometer.core.instrument.Counter;
@@ -38,7 +43,13 @@ public final class NodeHost implements Host, AutoCloseable {
   /** A collector writes up to 20,000 votes a second, each on its own. */
   private static final int MAX_QUEUED_CLAIM_WRITE_COUNT = 1 << 19;
 
-  private record SigningTask(SigningRequest request, Consumer<SigningResult> onResult) {}
+  private sealed interface SigningTask {}
+
+  private record VoteTask(SigningRequest request, Consumer<SigningResult> onResult)
+      implements SigningTask {}
+
+  private record BallotTask(BallotRequest request, Consumer<BallotResult> onResult)
+      implements SigningTask {}
 
   private sealed interface BlockLogTask {}
 
@@ -221,6 +232,15 @@ public final class NodeHost implements Host, AutoCloseable {
   /** The requests of one task reach the signer together, so that they share a sync. */
   @Override
   public void sign(SigningRequest request, Consumer<SigningResult> onResult) {
+    addSigningTask(new VoteTask(request, onResult));
+  }
+
+  @Override
+  public void signBallot(BallotRequest request, Consumer<BallotResult> onResult) {
+    addSigningTask(new BallotTask(request, onResult));
+  }
+
+  private void addSigningTask(SigningTask task) {
     if (unsubmittedSigningTasks.isEmpty()) {
       replicaThread.defer(
           () -> {
@@ -228,16 +248,24 @@ public final class NodeHost implements Host, AutoCloseable {
             unsubmittedSigningTasks.clear();
           });
     }
-    unsubmittedSigningTasks.add(new SigningTask(request, onResult));
+    unsubmittedSigningTasks.add(task);
   }
 
   private void signAll(SigningService signer, List<SigningTask> tasks) throws IOException {
-    List<SigningResult> results = signer.process(Lists.transform(tasks, SigningTask::request));
+    List<VoteTask> votes = ImmutableList.copyOf(Iterables.filter(tasks, VoteTask.class));
+    List<BallotTask> ballots = ImmutableList.copyOf(Iterables.filter(tasks, BallotTask.class));
+    JournaledSigners.Results results =
+        signer.process(
+            Lists.transform(votes, VoteTask::request),
+            Lists.transform(ballots, BallotTask::request));
     // One task for all results lets votes for the same peer share a TLS record and a system call.
     replicaThread.executeCompletion(
         () -> {
-          for (int index = 0; index < tasks.size(); index++) {
-            tasks.get(index).onResult().accept(results.get(index));
+          for (int index = 0; index < ballots.size(); index++) {
+            ballots.get(index).onResult().accept(results.ballots().get(index));
+          }
+          for (int index = 0; index < votes.size(); index++) {
+            votes.get(index).onResult().accept(results.votes().get(index));
           }
         });
   }

@@ -2,6 +2,7 @@ package coop.cirrane.consensus.ballot;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
+import coop.cirrane.consensus.host.Caster;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.LeaderTargets;
 import coop.cirrane.consensus.host.ReplicaContext;
@@ -44,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  * open at the start of the epoch or the process are visited once, a few per tick, or a full step of
  * them while they are expiring.
  */
-public final class BallotCaster {
+public final class BallotCaster implements Caster {
   private static final int MAX_BATCHES_PER_STEP = 128;
   private static final int MAX_ASKED_LOAD_PER_STEP = 4_096;
 
@@ -124,7 +125,12 @@ public final class BallotCaster {
     return context.selfIndex >= 0 && !getFinalizedState().needsUpgrade();
   }
 
-  public void onBatchOpened(Batch batch) {
+  @Override
+  public void onExecuted(ExecutedBlock executed) {
+    executed.openedBatch().ifPresent(this::onBatchOpened);
+  }
+
+  private void onBatchOpened(Batch batch) {
     if (isCasting()) {
       OwnBatch own = ballots.getOrCreateBatch(batch, context.getEpochNumber());
       if (!own.isPolicyAsked) {
@@ -181,8 +187,9 @@ public final class BallotCaster {
   }
 
   /** Casts for the due batches, except those of a later window: the rejoin rule depends on that. */
-  public void castBallots() {
-    if (!isCasting()) {
+  @Override
+  public void castBallots(boolean isRecovered) {
+    if (!isRecovered || !isCasting()) {
       return;
     }
     reserveCarriedBatches();
@@ -428,7 +435,9 @@ public final class BallotCaster {
   }
 
   /** Follows every commit of this epoch, that of the boundary block included. */
+  @Override
   public void onCommitted(ExecutedBlock executed) {
+    onExecuted(executed);
     LedgerState finalized = executed.state();
     trackVoidedDissent(executed);
     executed.closedBatches().forEach(this::closeBatch);
@@ -512,6 +521,7 @@ public final class BallotCaster {
   }
 
   /** Sends the unrecorded ballots to the leaders that lack them, or again if they are overdue. */
+  @Override
   public void resendBallots(LeaderTargets targets) {
     if (!context.isReplaying()) {
       sender.resendSets(targets).forEach(signer::signAgain);
@@ -519,6 +529,7 @@ public final class BallotCaster {
     }
   }
 
+  @Override
   public void runMaintenance() {
     if (dueBatches.addAll(overdueBatches)) {
       context.requestAdvance();

@@ -332,6 +332,9 @@ public final class ClaimExchange {
             context.getEpochNumber(), block.view(), block.hash(), block.header().closesEpoch());
     services.log.addRecord(commit);
     detector.onCommitted(commit);
+    if (block.header().extension().isPresent() || block.hasParts()) {
+      return; // It holds no ballot of rules versions 1 to 3.
+    }
     recentSets.onCommitted(block.getBody());
     services.onCommitted.accept(executed);
     if (block.header().closesEpoch()) {

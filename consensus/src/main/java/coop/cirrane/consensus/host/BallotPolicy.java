@@ -5,10 +5,19 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.PackedBatch;
+import coop.cirrane.ledger.engine.EngineState;
+import coop.cirrane.ledger.page.PageView;
+import java.util.BitSet;
 
 /** Decides a node's ballots. It runs on the replica thread and must not block. */
 @FunctionalInterface
-public interface BallotPolicy {
+public interface BallotPolicy extends PagePolicy {
+  /** A policy that knows only batches defers every ballot of rules version 4. */
+  @Override
+  default ChoiceVector decidePage(PageView page, BitSet positions, EngineState state) {
+    return ChoiceVector.createBlank(page.layout().size());
+  }
+
   /**
    * Returns a choice for each position of {@code batch} that is blank in {@code castChoices}, or a
    * blank to defer it. A started replica asks at most once per batch and epoch. A deferred choice

@@ -1,5 +1,7 @@
 package coop.cirrane.consensus.host;
 
+import coop.cirrane.consensus.ballotsigning.BallotRequest;
+import coop.cirrane.consensus.ballotsigning.BallotResult;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.signing.SigningResult;
@@ -49,6 +51,11 @@ public interface Host {
 
   /** Passes {@code request} to the signer. Requests and results keep their order. */
   void sign(SigningRequest request, Consumer<SigningResult> onResult);
+
+  /**
+   * Like {@link #sign}, for the ballot signer. Requests of both kinds from one task share a sync.
+   */
+  void signBallot(BallotRequest request, Consumer<BallotResult> onResult);
 
   /** Writes a block that is not final yet, and syncs it. */
   void storeBlock(SignedBlock block, Runnable onDurable);

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Encodable;
+import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.range.VoterAttestation;
 import coop.cirrane.crypto.BlsSignature;
@@ -43,9 +44,11 @@ public record SubmittedRecord(RangeRecord record, Optional<BlsSignature> blsSign
 
   /** Estimates the memory that holding it takes. Senders and receivers limit the same sum. */
   public int estimateMemoryBytes() {
-    return OBJECT_BYTES
-        + record.choices().byteCount()
-        + BYTES_PER_WORD * record.choices().wordCount();
+    return estimateMemoryBytes(record.choices());
+  }
+
+  public static int estimateMemoryBytes(RangeChoices choices) {
+    return OBJECT_BYTES + choices.byteCount() + BYTES_PER_WORD * choices.wordCount();
   }
 
   static SubmittedRecord read(ByteReader reader) {

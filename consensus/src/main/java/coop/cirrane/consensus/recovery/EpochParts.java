@@ -1,5 +1,6 @@
 package coop.cirrane.consensus.recovery;
 
+import coop.cirrane.consensus.casting.OwnFence;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
@@ -11,6 +12,7 @@ record EpochParts(
     CertificateStore certificates,
     BlockTree tree,
     RejoinSink submissions,
+    OwnFence.Sink fenceSink,
     Runnable disableVoting) {
   RestartRules.Quorum getQuorum() {
     return new RestartRules.Quorum(

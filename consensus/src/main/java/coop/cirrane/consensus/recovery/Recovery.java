@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.common.math.LongMath;
+import coop.cirrane.consensus.casting.OwnFence;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.protocol.Message;
@@ -23,6 +24,7 @@ import coop.cirrane.consensus.signing.SigningHistory;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.Statement;
@@ -52,9 +54,10 @@ public final class Recovery {
 
   /** What recovery keeps for an epoch in which an earlier process of this node may have signed. */
   private record Attempt(
-      EpochParts parts, PeerAnswers answers, JournalAudit audit, RejoinSubmitter rejoins) {}
+      EpochParts parts, PeerAnswers answers, JournalAudit audit, RejoinProof rejoins) {}
 
   private final ReplicaContext replica;
+  private final OwnFence fence;
   private RecoveryState state = new Querying();
   private SigningHistory history;
   private @Nullable Attempt attempt;
@@ -82,7 +85,8 @@ public final class Recovery {
   /** Whether a choice waits for that, although the node has resumed. */
   private boolean isRejoinRequested;
 
-  public Recovery(ReplicaContext replica, List<JournalRecord> journalRecords) {
+  public Recovery(ReplicaContext replica, List<JournalRecord> journalRecords, OwnFence fence) {
+    this.fence = fence;
     this.replica = replica;
     history = new SigningHistory(journalRecords);
     journalFloor =
@@ -216,6 +220,7 @@ public final class Recovery {
       CertificateStore certificates,
       BlockTree tree,
       RejoinSink submissions,
+      OwnFence.Sink fenceSink,
       Runnable disableVoting) {
     if (state instanceof Forced forced) {
       // An earlier process may have entered this epoch too.
@@ -227,15 +232,22 @@ public final class Recovery {
     boolean mayHaveSigned = !isComplete() || isAuditOpen;
     attempt = null;
     if (mayHaveSigned && context.selfIndex >= 0) {
-      EpochParts parts = new EpochParts(context, certificates, tree, submissions, disableVoting);
+      EpochParts parts =
+          new EpochParts(context, certificates, tree, submissions, fenceSink, disableVoting);
       attempt =
           new Attempt(
               parts,
               new PeerAnswers(context),
               new JournalAudit(parts, this::getHistory, this::onJournalStale),
-              new RejoinSubmitter(parts));
+              createRejoinProof(parts));
       attempt.audit.checkStoredState();
     }
+  }
+
+  private RejoinProof createRejoinProof(EpochParts parts) {
+    return parts.context().epoch.rulesVersion() >= RulesVersion.FOURTH
+        ? new FenceSubmitter(parts, fence)
+        : new RejoinSubmitter(parts);
   }
 
   /** Must see each request of this process before the signer does. */
@@ -256,12 +268,13 @@ public final class Recovery {
   /** Discards the answers and the rejoin nonces, which say nothing about later signatures. */
   private void restartQuerying(Attempt current) {
     state = new Querying();
+    fence.discard();
     attempt =
         new Attempt(
             current.parts,
             new PeerAnswers(current.parts.context()),
             current.audit,
-            new RejoinSubmitter(current.parts));
+            createRejoinProof(current.parts));
   }
 
   /** Must be called before the block's epoch is closed. */

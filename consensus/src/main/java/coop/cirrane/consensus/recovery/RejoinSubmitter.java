@@ -12,7 +12,7 @@ import coop.cirrane.core.codec.Digest;
 import java.util.LinkedHashSet;
 
 /** Submits this process's rejoin records in one epoch, and finds them in the chain. */
-final class RejoinSubmitter {
+final class RejoinSubmitter implements RejoinProof {
   private static final int MAX_NONCE_COUNT = 64;
 
   private final EpochParts parts;
@@ -25,7 +25,8 @@ final class RejoinSubmitter {
   }
 
   /** A repeated record goes to all nodes, so that they replace a leader that ignores it. */
-  void submitIfDue() {
+  @Override
+  public void submitIfDue() {
     EpochContext context = parts.context();
     // A leader normally ends the window for a committed record, and each record is rate limited.
     long intervalMs = Tuning.REJOIN_INTERVAL_MS + (isCommitted ? 2 * Tuning.MIN_WINDOW_MS : 0);
@@ -50,7 +51,8 @@ final class RejoinSubmitter {
         });
   }
 
-  void onCommitted(Block block) {
+  @Override
+  public void onCommitted(Block block) {
     int selfIndex = parts.context().selfIndex;
     if (block.getBody().rejoins().stream()
         .anyMatch(rejoin -> rejoin.nodeIndex() == selfIndex && nonces.contains(rejoin.nonce()))) {
@@ -59,8 +61,8 @@ final class RejoinSubmitter {
     }
   }
 
-  /** Returns whether a committed block holds one of the nonces. */
-  boolean isCommitted() {
+  @Override
+  public boolean isCommitted() {
     return isCommitted;
   }
 }

@@ -2,8 +2,12 @@ package coop.cirrane.consensus.recovery;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import coop.cirrane.consensus.ballotsigning.BallotRequest;
+import coop.cirrane.consensus.ballotsigning.BallotResult;
+import coop.cirrane.consensus.casting.OwnFence;
 import coop.cirrane.consensus.host.ClaimChunk;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.Host;
@@ -110,7 +114,7 @@ final class RecoveryFixture implements Host, ReplicaListener, SigningJournal {
             (_, cast, _) -> cast,
             this,
             this);
-    recovery = new Recovery(replica, records);
+    recovery = new Recovery(replica, records, new OwnFence(replica));
     startEpoch();
     return this;
   }
@@ -133,6 +137,7 @@ final class RecoveryFixture implements Host, ReplicaListener, SigningJournal {
         certificates,
         new BlockTree(chain.ledger(), certificates, (_, _) -> {}),
         this::submitRejoin,
+        (_, _) -> fail("rules version 3 has no fence"),
         () -> disableCount++);
   }
 
@@ -442,5 +447,10 @@ final class RecoveryFixture implements Host, ReplicaListener, SigningJournal {
   @Override
   public void syncLedger(Runnable onDurable) {
     throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void signBallot(BallotRequest request, Consumer<BallotResult> onResult) {
+    fail("rules version 3 needs no ballot signer");
   }
 }

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.ReplicaStatus;
+import coop.cirrane.consensus.ballotsigning.BallotRequest;
+import coop.cirrane.consensus.ballotsigning.BallotResult;
 import coop.cirrane.consensus.host.ClaimChunk;
 import coop.cirrane.consensus.host.Host;
 import coop.cirrane.consensus.host.NodeIdentity;
@@ -250,6 +252,11 @@ public final class ByzantineNode implements NodeProcess, Host, ReplicaListener {
   @Override
   public <T> void offload(Supplier<T> work, Consumer<T> onResult) {
     host.offload(work, onResult);
+  }
+
+  @Override
+  public void signBallot(BallotRequest request, Consumer<BallotResult> onResult) {
+    host.signBallot(request, onResult);
   }
 
   @Override

@@ -27,6 +27,7 @@ public final class SimulatedDisk implements SigningJournal {
   private long lastDamagedHeight;
   private History history = History.COMPLETE;
   private final List<byte[]> pendingClaimChunks = new ArrayList<>();
+  private SimulatedBallotJournal ballotJournal = new SimulatedBallotJournal();
   private int syncedRecordCount;
   private long writeCount;
 
@@ -43,11 +44,20 @@ public final class SimulatedDisk implements SigningJournal {
     image.replace(journalRecords);
     image.blocks.putAll(blocks);
     image.store = store.copy();
+    image.ballotJournal = ballotJournal.copy();
     return image;
   }
 
   public long getWriteCount() {
-    return writeCount;
+    return writeCount + ballotJournal.getWriteCount();
+  }
+
+  SimulatedBallotJournal getBallotJournal() {
+    return ballotJournal;
+  }
+
+  void setBallotJournal(SimulatedBallotJournal ballotJournal) {
+    this.ballotJournal = ballotJournal;
   }
 
   public boolean hasBlock(Digest blockHash) {

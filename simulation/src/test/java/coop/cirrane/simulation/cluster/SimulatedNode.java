@@ -47,7 +47,7 @@ public final class SimulatedNode {
     latestRulesVersion =
         options.startsAtVersion1 && index < options.weights.size()
             ? RulesVersion.FIRST
-            : RulesVersion.LATEST;
+            : Math.max(RulesVersion.LATEST, options.rulesVersion);
   }
 
   /** Returns the index in the cluster, which for a genesis node is its index in epoch 0. */
@@ -176,6 +176,7 @@ public final class SimulatedNode {
     crash();
     log("loses its journal");
     disk.replace(List.of());
+    disk.setBallotJournal(new SimulatedBallotJournal());
     cluster.getInvariants().onJournalLost(this);
   }
 
@@ -192,7 +193,9 @@ public final class SimulatedNode {
     crash();
     log("restores an older ledger");
     List<JournalRecord> journalRecords = disk.load();
+    SimulatedBallotJournal ballotJournal = disk.getBallotJournal();
     disk = image.copy();
+    disk.setBallotJournal(ballotJournal);
     disk.replace(journalRecords);
   }
 

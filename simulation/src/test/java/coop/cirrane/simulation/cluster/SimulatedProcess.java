@@ -4,6 +4,9 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import coop.cirrane.consensus.Replica;
+import coop.cirrane.consensus.ballotsigning.BallotRequest;
+import coop.cirrane.consensus.ballotsigning.BallotResult;
+import coop.cirrane.consensus.ballotsigning.BallotSigner;
 import coop.cirrane.consensus.host.ClaimChunk;
 import coop.cirrane.consensus.host.Host;
 import coop.cirrane.consensus.host.NodeIdentity;
@@ -26,6 +29,7 @@ import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.Rejection;
+import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.ledger.execution.StateMachine;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,6 +51,8 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedProcess implements NodeProcess, Host, ReplicaListener {
   private record PendingSignature(SigningRequest request, Consumer<SigningResult> onResult) {}
 
+  private record PendingBallot(BallotRequest request, Consumer<BallotResult> onResult) {}
+
   private final SimulatedCluster cluster;
   private final SimulatedNode node;
   private final SimulatedDisk disk;
@@ -62,6 +68,13 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
   private final List<PendingSignature> pendingSignatures = new ArrayList<>();
   private final Set<Digest> droppedProposalIds = new HashSet<>();
   private final SetMultimap<Digest, String> blockRecipients = HashMultimap.create();
+  private final List<PendingBallot> pendingBallots = new ArrayList<>();
+  private final SignatureScheme signerScheme;
+
+  /** Created by its first request, like a signer that starts after the node. */
+  private @Nullable BallotSigner ballotSigner;
+
+  private int signedRecordCount;
   private boolean isSignerBusy;
   private Predicate<SigningRequest> isRefused = _ -> false;
   private int searchDelayMs;
@@ -84,6 +97,7 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
     monotonicOffsetMs = random.nextLong(-1L << 40, 1L << 40);
     Keys keys = node.getKeys();
     SignatureScheme scheme = new MeteredScheme(options.scheme, costs, processor);
+    signerScheme = options.scheme; // A node and its signer share a cache of verified heads.
     signer = new Signer(keys.ed25519(), keys.bls(), disk);
     ledger =
         new MeteredLedger(
@@ -127,7 +141,13 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
 
   void reevaluateBallots() {
     processor.enqueue(
-        () -> replica.castBallots(policy.takeChoices(getLedger().getFinalizedState())));
+        () -> {
+          if (ledger.getFinalizedState() instanceof EngineState finalized) {
+            policy.deliverChoices(finalized, replica::castChoices);
+          } else {
+            replica.castBallots(policy.takeChoices(ledger.getFinalizedState()));
+          }
+        });
   }
 
   void start() {
@@ -328,6 +348,61 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
       return;
     }
     pendingSignatures.add(new PendingSignature(request, onResult));
+    startSigner();
+  }
+
+  @Override
+  public void signBallot(BallotRequest request, Consumer<BallotResult> onResult) {
+    pendingBallots.add(new PendingBallot(request, onResult));
+    startSigner();
+  }
+
+  /** Restarts the ballot signer alone, as a separate one can. It forgets its fence and chain. */
+  public void restartBallotSigner() {
+    ballotSigner = null;
+  }
+
+  public int getSignedRecordCount() {
+    return signedRecordCount;
+  }
+
+  private void processBallots(List<PendingBallot> group, long delayUs) {
+    if (ballotSigner == null) {
+      ballotSigner =
+          new BallotSigner(
+              cluster.getGenesis(),
+              signerScheme,
+              getKeys().ed25519(),
+              getKeys().bls(),
+              () ->
+                  new Digest(
+                      random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong()),
+              disk.getBallotJournal(),
+              disk.getBallotJournal());
+    }
+    List<BallotResult> results =
+        ballotSigner.process(Lists.transform(group, PendingBallot::request));
+    for (int index = 0; index < group.size(); index++) {
+      PendingBallot pending = group.get(index);
+      BallotResult result = results.get(index);
+      if (result instanceof BallotResult.SignedRecord signed) {
+        signedRecordCount++;
+        processor.charge(
+            costs.ed25519SignNs() + (signed.blsSignature().isPresent() ? costs.blsSignNs() : 0));
+      }
+      processor.schedule(
+          delayUs,
+          () -> {
+            if (!(result instanceof BallotResult.Done)) {
+              cluster.getTrace().log(node, () -> "gets " + result);
+            }
+            cluster.getInvariants().onBallotResult(node, result);
+            pending.onResult().accept(result);
+          });
+    }
+  }
+
+  private void startSigner() {
     if (!isSignerBusy) {
       isSignerBusy = true;
       processor.schedule(0, this::runSigner);
@@ -341,7 +416,9 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
   private void runSigner() {
     List<PendingSignature> group = List.copyOf(pendingSignatures);
     pendingSignatures.clear();
-    isSignerBusy = !group.isEmpty();
+    List<PendingBallot> ballots = List.copyOf(pendingBallots);
+    pendingBallots.clear();
+    isSignerBusy = !group.isEmpty() || !ballots.isEmpty();
     if (isSignerBusy) {
       processor.schedule(
           drawSyncLatencyUs() / 2,
@@ -353,6 +430,9 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
               processor.charge(result.ed25519().isPresent() ? costs.ed25519SignNs() : 0);
             }
             long delayUs = drawSyncLatencyUs() / 2 + node.getSignerDelayMs() * 1_000L;
+            if (!ballots.isEmpty()) {
+              processBallots(ballots, delayUs);
+            }
             for (int index = 0; index < group.size(); index++) {
               PendingSignature pending = group.get(index);
               SigningResult result = results.get(index);
@@ -460,7 +540,9 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
                 "commits "
                     + Trace.describe(block.block())
                     + " "
-                    + Trace.describe(block.block().getBody()));
+                    + (block.block().hasParts()
+                        ? block.block().getParts()
+                        : Trace.describe(block.block().getBody())));
     cluster.notifyCommit(node, block, head);
   }
 

@@ -4,6 +4,7 @@ import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.simulation.invariant.Violation.Kind;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** No node makes the chain grow by more than a fixed number of ballot sets per second. */
@@ -20,7 +21,7 @@ final class BallotRateInvariant {
     long elapsedMs = block.header().timestampMs() - timestampMs;
     timestampMs = block.header().timestampMs();
     excessCounts.replaceAll((_, count) -> Math.max(0, count - elapsedMs * SETS_PER_MS));
-    for (BallotSet set : block.getBody().ballotSets()) {
+    for (BallotSet set : block.hasParts() ? List.<BallotSet>of() : block.getBody().ballotSets()) {
       double count = excessCounts.merge(set.signerIndex(), 1.0, Double::sum);
       Violation.check(
           count <= MAX_BURST_COUNT,

@@ -32,7 +32,7 @@ final class ChoiceInvariant {
   private final Map<Digest, List<SignedSheet>> speculativeSheets = new HashMap<>();
 
   void addBlock(Block block) {
-    if (block.getBody().carryOverCount() == 0) {
+    if (!block.hasParts() && block.getBody().carryOverCount() == 0) {
       finalBatches.put(block.hash(), block.getBody().proposals());
       List<SignedSheet> sheets = speculativeSheets.remove(block.hash());
       if (sheets != null) {

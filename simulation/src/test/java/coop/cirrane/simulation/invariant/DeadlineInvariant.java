@@ -17,7 +17,7 @@ final class DeadlineInvariant {
   private final Map<Digest, Long> deadlinesMs = new HashMap<>();
 
   void addBlock(ExecutedBlock executed) {
-    for (SignedProposal proposal : executed.block().getBody().proposals()) {
+    for (SignedProposal proposal : executed.block().listProposals()) {
       deadlinesMs.put(proposal.id(), proposal.proposal().deadlineMs());
     }
     long timestampMs = executed.block().header().timestampMs();
@@ -27,7 +27,8 @@ final class DeadlineInvariant {
         Violation.check(
             executed.epoch().isVersion1()
                 || decision.outcome() == Outcome.EXPIRED
-                || timestampMs <= deadlineMs,
+                || decision.count().map(count -> count.countedMs()).orElse(timestampMs)
+                    <= deadlineMs,
             Kind.LATE_PASS,
             "%s was decided %d ms after its deadline",
             decision.proposalId(),

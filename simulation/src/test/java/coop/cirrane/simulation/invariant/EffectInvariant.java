@@ -56,7 +56,7 @@ final class EffectInvariant {
   }
 
   void addBlock(Epoch epoch, ExecutedBlock executed) {
-    for (SignedProposal signed : executed.block().getBody().proposals()) {
+    for (SignedProposal signed : executed.block().listProposals()) {
       openProposals.put(signed.id(), signed.proposal());
       chargeMember(epoch, signed.proposal(), executed.block().header().timestampMs());
     }

@@ -1,5 +1,6 @@
 package coop.cirrane.simulation.invariant;
 
+import coop.cirrane.consensus.ballotsigning.BallotResult;
 import coop.cirrane.consensus.protocol.EpochCertificate;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.BlockProposal;
@@ -20,10 +21,12 @@ import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.range.Fence;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.engine.BlockOutcome;
 import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import coop.cirrane.simulation.invariant.Violation.Kind;
@@ -59,6 +62,7 @@ public final class Invariants {
   private final SigningInvariant signing = new SigningInvariant();
   private final ChoiceInvariant choices = new ChoiceInvariant();
   private final TallyInvariant tally;
+  private final PageInvariant pages;
   private final List<Epoch> epochs = new ArrayList<>();
   private final List<Block> blocks = new ArrayList<>();
   private final List<List<Entry>> entriesByBlock = new ArrayList<>();
@@ -80,6 +84,7 @@ public final class Invariants {
     work = new WorkInvariant(genesis.snapshot().nodeCount());
     chain = new ChainInvariant(genesis.ledgerId());
     tally = new TallyInvariant(scheme, faultyIds::contains);
+    pages = new PageInvariant(tally, this::getEpoch);
     epochs.add(Epoch.createFirst(genesis));
     effects = new EffectInvariant(getEpoch());
   }
@@ -102,6 +107,12 @@ public final class Invariants {
 
   Epoch getEpoch(long epochNumber) {
     return epochs.get((int) epochNumber);
+  }
+
+  /** Returns the ballot that counts, from rules version 4 on. */
+  public Choice getRecordedChoice(String nodeId, Digest proposalId) {
+    Snapshot snapshot = getEpoch().snapshot();
+    return pages.getRecordedChoice(snapshot.getVoterNumber(snapshot.indexOf(nodeId)), proposalId);
   }
 
   public boolean isBallotRecorded(String nodeId, Digest proposalId) {
@@ -188,10 +199,12 @@ public final class Invariants {
 
   public void onJournalLost(SimulatedNode node) {
     choices.onJournalLost(node.getId());
+    pages.onJournalLost(node.getId());
   }
 
   public void onRollback(SimulatedNode node) {
     choices.onRollback(node.getId());
+    pages.onJournalLost(node.getId());
     rollbacks.put(
         node.getId(),
         new Rollback(
@@ -321,6 +334,17 @@ public final class Invariants {
     }
   }
 
+  public void onBallotResult(SimulatedNode node, BallotResult result) {
+    if (result instanceof BallotResult.SignedFence(Fence fence)
+        && rollbacks.containsKey(node.getId())) {
+      rollbacks.get(node.getId()).onRejoinSigned(fence.nonce());
+    } else if (result instanceof BallotResult.SignedRecord signed
+        && isEnabled
+        && !isFaulty(node.getId())) {
+      pages.addSignedRecord(node.getId(), signed.record());
+    }
+  }
+
   private void addVote(String nodeId, Snapshot snapshot, Statement statement) {
     signing.addVote(nodeId, snapshot.epoch(), statement);
     certificates.addVote(snapshot, nodeId, statement);
@@ -361,9 +385,7 @@ public final class Invariants {
                     block,
                     newHead.signers()));
     if (rollbacks.containsKey(node.getId()) && epoch.snapshot().indexOf(node.getId()) >= 0) {
-      rollbacks
-          .get(node.getId())
-          .onCommitted(block.getBody(), epoch.snapshot().indexOf(node.getId()));
+      rollbacks.get(node.getId()).onCommitted(block, epoch.snapshot().indexOf(node.getId()));
     }
     int blockIndex = (int) block.header().height() - 1;
     if (blockIndex == blocks.size()) {
@@ -380,7 +402,11 @@ public final class Invariants {
   private void addBlock(Epoch epoch, ExecutedBlock executed) {
     blocks.add(executed.block());
     entriesByBlock.add(executed.entries());
-    tally.addBlock(epoch, executed);
+    if (executed instanceof BlockOutcome outcome) {
+      pages.addBlock(outcome);
+    } else {
+      tally.addBlock(epoch, executed);
+    }
     choices.addBlock(executed.block());
     deadlines.addBlock(executed);
     ballotRates.addBlock(executed.block());

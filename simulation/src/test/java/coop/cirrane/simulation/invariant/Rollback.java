@@ -12,9 +12,11 @@ import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.ballot.SparseChoices;
+import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.evidence.SignedClaim;
+import coop.cirrane.core.range.Fence;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.simulation.cluster.SimulatedNode;
@@ -129,7 +131,16 @@ final class Rollback {
   }
 
   /** Follows a commit of the rolled-back node. */
-  void onCommitted(BlockBody body, int nodeIndex) {
+  void onCommitted(Block block, int nodeIndex) {
+    if (block.hasParts()) {
+      hasRejoined |=
+          block.getParts().stream()
+              .flatMap(part -> part.inputs().stream())
+              .anyMatch(
+                  input -> input instanceof Fence fence && rejoinNonces.contains(fence.nonce()));
+      return;
+    }
+    BlockBody body = block.getBody();
     hasRejoined |=
         body.rejoins().stream().anyMatch(rejoin -> rejoinNonces.contains(rejoin.nonce()));
     for (BatchBallots ballots : body.ballots()) {

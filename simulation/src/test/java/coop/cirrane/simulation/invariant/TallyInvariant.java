@@ -19,6 +19,7 @@ import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.evidence.OffenseKind;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.ExecutedBlock;
@@ -73,6 +74,10 @@ final class TallyInvariant {
     return voterIdsByProposal.containsEntry(proposalId, nodeId);
   }
 
+  boolean verifyRecord(Epoch epoch, RangeRecord record) {
+    return RangeRecord.verifyAll(scheme, epoch, List.of(record));
+  }
+
   boolean isOpened(Digest proposalId) {
     return openedIds.contains(proposalId);
   }
@@ -82,17 +87,14 @@ final class TallyInvariant {
   }
 
   void addBlock(Epoch epoch, ExecutedBlock executed) {
-    BlockBody body = executed.block().getBody();
+    BlockBody body = executed.block().hasParts() ? BlockBody.EMPTY : executed.block().getBody();
     executed.openedBatch().ifPresent(batch -> openBatch(epoch, batch));
     body.ballots().forEach(ballots -> addBallots(epoch, ballots));
     body.ballotSets().forEach(set -> addSet(epoch, set));
     body.lateBallots().forEach(record -> addLateBallots(epoch, record));
     for (Entry entry : executed.entries()) {
       if (entry.content() instanceof Entry.Decision decision) {
-        check(
-            entry.epoch() == epoch.number() && decisions.put(decision.proposalId(), entry) == null,
-            "a second outcome or another epoch",
-            entry);
+        addDecision(epoch, entry, decision);
         checkDecision(epoch, executed.block(), decision);
       }
     }
@@ -104,22 +106,31 @@ final class TallyInvariant {
     }
   }
 
+  void addDecision(Epoch epoch, Entry entry, Entry.Decision decision) {
+    check(
+        entry.epoch() == epoch.number() && decisions.put(decision.proposalId(), entry) == null,
+        "a second outcome or another epoch",
+        entry);
+  }
+
   private void openBatch(Epoch epoch, Batch batch) {
     if (epoch.isVersion1()) {
       batches.values().removeIf(old -> !Collections.disjoint(old.proposals(), batch.proposals()));
     }
-    for (SignedProposal proposal : batch.proposals()) {
-      check(
-          openedIdsInEpoch.add(proposal.id()) && !decisions.containsKey(proposal.id()),
-          "opened again",
-          proposal);
-      check(
-          proposal.verify(scheme, epoch.genesis().ledgerId()),
-          "opened without a valid signature",
-          proposal);
-      openedIds.add(proposal.id());
-    }
+    batch.proposals().forEach(proposal -> openProposal(epoch, proposal));
     batches.put(batch.openingHash(), createBatch(List.copyOf(batch.proposals()), epoch.snapshot()));
+  }
+
+  void openProposal(Epoch epoch, SignedProposal proposal) {
+    check(
+        openedIdsInEpoch.add(proposal.id()) && !decisions.containsKey(proposal.id()),
+        "opened again",
+        proposal);
+    check(
+        proposal.verify(scheme, epoch.genesis().ledgerId()),
+        "opened without a valid signature",
+        proposal);
+    openedIds.add(proposal.id());
   }
 
   private void addBallots(Epoch epoch, BatchBallots ballots) {
@@ -176,6 +187,10 @@ final class TallyInvariant {
     record.items().forEach(item -> addBallot(new Ballot(nodeId, item.proposalId(), item.choice())));
   }
 
+  void addBallot(String nodeId, Digest proposalId, Choice choice) {
+    addBallot(new Ballot(nodeId, proposalId, choice));
+  }
+
   private void addBallot(Ballot ballot) {
     if (ballot.choice() != Choice.BLANK) {
       check(
@@ -191,6 +206,12 @@ final class TallyInvariant {
     check(batch != null, "decided in a batch that is not open", decision);
     SignedProposal signed = batch.proposals().get(decision.position());
     Choice[] column = batch.choices()[decision.position()];
+    checkColumn(epoch, signed, column, decision);
+    checkOutcome(epoch, block, signed, column, decision);
+  }
+
+  static void checkColumn(
+      Epoch epoch, SignedProposal signed, Choice[] column, Entry.Decision decision) {
     check(
         signed.id().equals(decision.proposalId())
             && decision.yesWeight() == sumWeight(epoch, column, Choice.YES)
@@ -203,6 +224,10 @@ final class TallyInvariant {
                         ChoiceVector.create(column.length, index -> column[index]))),
         "differs from the recorded ballots",
         decision);
+  }
+
+  private void checkOutcome(
+      Epoch epoch, Block block, SignedProposal signed, Choice[] column, Entry.Decision decision) {
     Proposal proposal = signed.proposal();
     boolean isJustified =
         switch (decision.outcome()) {
@@ -256,11 +281,11 @@ final class TallyInvariant {
     return new OpenBatch(proposals, choices);
   }
 
-  private static boolean isApproved(Epoch epoch, Proposal proposal, Choice[] column) {
+  static boolean isApproved(Epoch epoch, Proposal proposal, Choice[] column) {
     return reachesThreshold(epoch, proposal, sumWeight(epoch, column, Choice.YES));
   }
 
-  private static boolean isRejected(Epoch epoch, Proposal proposal, Choice[] column) {
+  static boolean isRejected(Epoch epoch, Proposal proposal, Choice[] column) {
     return !reachesThreshold(
         epoch,
         proposal,
@@ -284,7 +309,7 @@ final class TallyInvariant {
     return weight;
   }
 
-  private static void check(boolean condition, String description, Object subject) {
+  static void check(boolean condition, String description, Object subject) {
     Violation.check(condition, Kind.WRONG_OUTCOME, "%s: %s", description, subject);
   }
 }

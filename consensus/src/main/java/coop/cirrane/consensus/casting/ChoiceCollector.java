@@ -1,0 +1,191 @@
+package coop.cirrane.consensus.casting;
+
+import coop.cirrane.consensus.ballotsigning.BallotRequest;
+import coop.cirrane.consensus.ballotsigning.BallotResult;
+import coop.cirrane.consensus.host.PagePolicy;
+import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.range.ChoiceWords;
+import coop.cirrane.core.range.RangeChoices;
+import coop.cirrane.ledger.engine.BlockOutcome;
+import coop.cirrane.ledger.engine.EngineState;
+import coop.cirrane.ledger.engine.TokenBucket;
+import coop.cirrane.ledger.page.PageView;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Fills {@link OwnChoices}. The policy is asked about a new page before its block is final. Every
+ * other page, such as all those from before the start, is visited once by a scan of the final
+ * state: where the tally is blank, the choice comes from the journal, and else from the policy.
+ */
+final class ChoiceCollector {
+  private static final int OPEN_PAGES_PER_STEP = 64;
+  private static final int DECIDED_PAGES_PER_STEP = 8;
+
+  /** A page counts as one more for each such number of proposals. */
+  private static final int PROPOSALS_PER_PAGE = 128;
+
+  private final OwnChoices choices;
+  private final OwnFence fence;
+  private final PageScan openScan =
+      new PageScan((state, number) -> state.listOpenPages(number, 1).stream().findFirst());
+  private final PageScan decidedScan = new PageScan(EngineState::findPage);
+  private final Supplier<CastingEpoch> getEpoch;
+
+  /** Each final number below it has been asked about, or is in the scans. */
+  private long endNumber;
+
+  private int pendingReadCount;
+  private long nextStepMs = ReplicaContext.NEVER_MS;
+
+  ChoiceCollector(OwnChoices choices, OwnFence fence, Supplier<CastingEpoch> getEpoch) {
+    this.choices = choices;
+    this.fence = fence;
+    this.getEpoch = getEpoch;
+  }
+
+  boolean hasUnvisitedPages() {
+    return !openScan.isEmpty() || !decidedScan.isEmpty();
+  }
+
+  /** The policy has been asked about the last {@code askedCount} numbers of {@code finalized}. */
+  void onFinalized(EngineState finalized, int askedCount) {
+    addRange(endNumber, finalized.nextNumber() - askedCount);
+    endNumber = finalized.nextNumber();
+  }
+
+  private void addRange(long firstNumber, long toNumber) {
+    openScan.addRange(firstNumber, toNumber);
+    decidedScan.addRange(firstNumber, toNumber);
+  }
+
+  /** Asks the policy about the page that an executed block opens, if there is a new one. */
+  void visitOpening(BlockOutcome outcome, int nodeIndex) {
+    if (outcome.block().header().batchSize() > 0
+        && !choices.containsOpening(outcome.block().hash())
+        && choices.getByteCount() < OwnChoices.MAX_BYTES) {
+      EngineState state = outcome.state();
+      PageView view = state.findPage(state.nextNumber() - 1).orElseThrow();
+      PageChoices page = choices.addOpening(view);
+      askPolicy(page, view, state, nodeIndex);
+      choices.enqueuePage(page, view);
+    }
+  }
+
+  private void askPolicy(PageChoices page, PageView view, EngineState state, int nodeIndex) {
+    BitSet positions = page.listBlankPositions(view, nodeIndex, state.timestampMs());
+    if (!positions.isEmpty()) {
+      PagePolicy policy = getEpoch.get().context().replica.policy();
+      ChoiceVector decided = policy.decidePage(view, (BitSet) positions.clone(), state);
+      positions.stream().forEach(position -> page.setChoice(position, decided.get(position)));
+    }
+  }
+
+  /**
+   * Takes deferred choices on final numbers. Returns false if they exceed the memory that is not
+   * reserved for new pages; some may have been taken then.
+   */
+  boolean addChoices(RangeChoices deferred) {
+    CastingEpoch epoch = getEpoch.get();
+    EngineState finalized = epoch.getFinalizedState();
+    for (long number = deferred.firstNumber(); number >= 0; ) {
+      PageView view = finalized.findPage(number).orElse(null);
+      if (view == null) {
+        break;
+      }
+      if (choices.getByteCount() >= OwnChoices.MAX_BYTES * 3 / 4) {
+        return false;
+      }
+      PageChoices page = choices.getOrCreateFinalPage(view);
+      page.fillBlanks(deferred);
+      choices.settlePage(page, finalized, epoch.getSelfIndex());
+      number = findNextNumber(deferred, view.layout().lastNumber() + 1);
+    }
+    return true;
+  }
+
+  /** Returns the first number from {@code fromNumber} on that has a choice, or -1. */
+  private static long findNextNumber(RangeChoices deferred, long fromNumber) {
+    long fromWordIndex = ChoiceWords.getWordIndex(fromNumber);
+    for (int index = deferred.findListIndex(fromWordIndex); index < deferred.wordCount(); index++) {
+      long marks = ChoiceWords.markBallots(deferred.getWord(index));
+      marks &=
+          deferred.getWordIndex(index) == fromWordIndex ? -ChoiceWords.getMark(fromNumber) : -1;
+      if (marks != 0) {
+        return ChoiceWords.getFirstNumber(deferred.getWordIndex(index), marks);
+      }
+    }
+    return -1;
+  }
+
+  /** Visits the next open pages, or, once none is left, a few decided ones. */
+  void scanIfDue() {
+    CastingEpoch epoch = getEpoch.get();
+    long nowMs = epoch.context().getNowMs();
+    if (pendingReadCount > 0 || nowMs < nextStepMs || !hasUnvisitedPages()) {
+      return;
+    }
+    nextStepMs = nowMs + Tuning.TICK_INTERVAL_MS / 2;
+    if (choices.getByteCount() < OwnChoices.MAX_BYTES / 2) {
+      scanPages(epoch, openScan, OPEN_PAGES_PER_STEP, _ -> true);
+    }
+    if (openScan.isEmpty()
+        && pendingReadCount == 0
+        && choices.getQueue(TokenBucket.BACKLOG).isEmpty()
+        && choices.getByteCount() < OwnChoices.MAX_BYTES / 4) {
+      scanPages(epoch, decidedScan, DECIDED_PAGES_PER_STEP, view -> !view.hasOpenProposals());
+    }
+  }
+
+  private void scanPages(
+      CastingEpoch epoch, PageScan scan, int maxPageCount, Predicate<PageView> isSelected) {
+    EngineState finalized = epoch.getFinalizedState();
+    for (int pageCount = 0; pageCount < maxPageCount; ) {
+      PageView view = scan.takePage(finalized);
+      if (view == null) {
+        return;
+      }
+      pageCount += 1 + view.layout().size() / PROPOSALS_PER_PAGE;
+      PageChoices page = new PageChoices(view, true);
+      if (isSelected.test(view)
+          && !page.listBlankPositions(view, epoch.getSelfIndex(), finalized.timestampMs())
+              .isEmpty()) {
+        readJournal(epoch, page);
+      }
+    }
+  }
+
+  private void readJournal(CastingEpoch epoch, PageChoices page) {
+    pendingReadCount++;
+    fence.chain.provePage(page);
+    BallotRequest request =
+        new BallotRequest.ReadChoices(
+            page.getAnchor(epoch.getVoter()), page.firstNumber, page.opening.batchSize());
+    fence.requestUnderFence(request, result -> onJournalRead(page, result));
+  }
+
+  private void onJournalRead(PageChoices scanned, Optional<BallotResult> result) {
+    pendingReadCount--;
+    CastingEpoch epoch = getEpoch.get();
+    if (!(result.orElse(null) instanceof BallotResult.Choices journaled)) {
+      addRange(scanned.firstNumber, scanned.firstNumber + scanned.opening.batchSize());
+      nextStepMs = epoch.context().getNowMs() + Tuning.MAINTENANCE_INTERVAL_MS;
+      return;
+    }
+    EngineState finalized = epoch.getFinalizedState();
+    PageView view = scanned.findView(finalized).orElse(null);
+    if (view != null) {
+      PageChoices page = choices.getOrCreateFinalPage(view);
+      journaled.choices().ifPresent(page::overwrite);
+      askPolicy(page, view, finalized, epoch.getSelfIndex());
+      choices.settlePage(page, finalized, epoch.getSelfIndex());
+    }
+    if (pendingReadCount == 0) {
+      epoch.context().requestAdvance();
+    }
+  }
+}

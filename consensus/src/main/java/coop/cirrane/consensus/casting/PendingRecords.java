@@ -1,0 +1,165 @@
+package coop.cirrane.consensus.casting;
+
+import static java.util.Objects.requireNonNull;
+
+import coop.cirrane.consensus.host.LeaderTargets;
+import coop.cirrane.consensus.protocol.SubmittedRecord;
+import coop.cirrane.core.range.RangeChoices;
+import coop.cirrane.core.range.RangeRecord;
+import coop.cirrane.ledger.engine.EngineState;
+import coop.cirrane.ledger.engine.RecordRefusal;
+import coop.cirrane.ledger.engine.TokenBucket;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's records from their signing request until the final tally has their choices. It sends
+ * them to each new leader, and gives back the choices of a record that can no longer count.
+ */
+final class PendingRecords {
+  private static final long RESEND_INTERVAL_MS = 1_000;
+
+  /** A leader waits for up to 1.75 s before it makes a block for a late record. */
+  private static final long LATE_RESEND_INTERVAL_MS = 2_500;
+
+  /** Older records give way to waiting choices, and theirs are merged into later records. */
+  private static final long MAX_BLOCKING_AGE_MS = 10_000;
+
+  /** One record. It counts toward the limit of its bucket while the signer has it. */
+  static final class PendingRecord {
+    final TokenBucket bucket;
+    final RangeChoices choices;
+    final List<PageChoices> pages;
+    private @Nullable SubmittedRecord signed;
+    private long signedMs;
+    private long sentMs;
+    private long sentWindow;
+
+    PendingRecord(TokenBucket bucket, RangeChoices choices, List<PageChoices> pages) {
+      this.bucket = bucket;
+      this.choices = choices;
+      this.pages = pages;
+    }
+
+    private boolean isSettled() {
+      return signed != null && pages.stream().noneMatch(page -> page.holdsAnyOf(choices));
+    }
+  }
+
+  private final OwnChoices choices;
+  private final Set<PendingRecord> records = new LinkedHashSet<>();
+
+  PendingRecords(OwnChoices choices) {
+    this.choices = choices;
+  }
+
+  /** With one more record of up to 16 KiB per bucket, the sum is what a leader holds per signer. */
+  boolean hasCapacity(TokenBucket bucket) {
+    int byteCount = 0;
+    for (PendingRecord record : records) {
+      byteCount +=
+          record.bucket == bucket ? SubmittedRecord.estimateMemoryBytes(record.choices) : 0;
+    }
+    return byteCount
+        < SubmittedRecord.MAX_BYTES_PER_SIGNER / (bucket == TokenBucket.PROMPT ? 3 : 12);
+  }
+
+  void addRecord(PendingRecord record) {
+    record.pages.forEach(page -> page.setSigned(record.choices, true));
+    records.add(record);
+  }
+
+  void onSigned(CastingEpoch epoch, PendingRecord record, SubmittedRecord signed) {
+    LeaderTargets targets = epoch.context().getTargets();
+    record.signed = signed;
+    record.signedMs = epoch.context().getNowMs();
+    record.sentMs = record.signedMs;
+    record.sentWindow = targets.lastWindow();
+    epoch.sender().sendRecords(List.of(signed), targets);
+  }
+
+  /** Queues the record's unsettled choices again. */
+  void releaseRecord(CastingEpoch epoch, PendingRecord record) {
+    records.remove(record);
+    for (PageChoices page : record.pages) {
+      page.setSigned(record.choices, false);
+      choices.settlePage(page, epoch.getFinalizedState(), epoch.getSelfIndex());
+    }
+    epoch.context().requestAdvance();
+  }
+
+  boolean containsRecord(PendingRecord record) {
+    return records.contains(record);
+  }
+
+  void clear() {
+    records.clear();
+  }
+
+  void removeSettledRecords() {
+    records.removeIf(PendingRecord::isSettled);
+  }
+
+  /** The next epoch has other leaders. The records stay valid. */
+  void onEpochStarted() {
+    records.forEach(record -> record.sentWindow = -1);
+  }
+
+  void resendRecords(CastingEpoch epoch, LeaderTargets targets) {
+    long nowMs = epoch.context().getNowMs();
+    Map<Long, List<SubmittedRecord>> dueBySentWindow = new TreeMap<>();
+    for (PendingRecord record : List.copyOf(records)) {
+      boolean isOverdue =
+          nowMs - record.sentMs
+              >= (record.bucket == TokenBucket.LATE ? LATE_RESEND_INTERVAL_MS : RESEND_INTERVAL_MS);
+      SubmittedRecord signed = record.signed;
+      if (signed == null || (!isOverdue && record.sentWindow >= targets.lastWindow())) {
+        continue;
+      }
+      RecordRefusal refusal = epoch.getTipState().checkRecord(signed.record(), 0).orElse(null);
+      if (refusal == null) {
+        dueBySentWindow
+            .computeIfAbsent(isOverdue ? -1 : record.sentWindow, _ -> new ArrayList<>())
+            .add(signed);
+        record.sentWindow = targets.lastWindow();
+        record.sentMs = nowMs;
+      } else if (refusal != RecordRefusal.NOTHING_NEW) {
+        releaseRecord(epoch, record); // Its anchor is abandoned, fenced or removed.
+      }
+    }
+    dueBySentWindow.forEach((window, due) -> epoch.sender().sendDirectly(due, targets, window));
+  }
+
+  /** Drops the choices that have expired in old records, which no commit reports. */
+  void runMaintenance(CastingEpoch epoch) {
+    long nowMs = epoch.context().getNowMs();
+    for (PendingRecord record : List.copyOf(records)) {
+      long ageMs = record.signed == null ? 0 : nowMs - record.signedMs;
+      if (ageMs >= MAX_BLOCKING_AGE_MS
+          && !choices.getQueue(record.bucket).isEmpty()
+          && !hasCapacity(record.bucket)) {
+        releaseRecord(epoch, record);
+      } else if (ageMs >= RESEND_INTERVAL_MS) {
+        record.pages.forEach(
+            page -> choices.settlePage(page, epoch.getFinalizedState(), epoch.getSelfIndex()));
+      }
+    }
+    removeSettledRecords();
+  }
+
+  /** Returns the records from before {@code signedBeforeMs} that a new block could hold. */
+  Stream<RangeRecord> streamOverdueRecords(CastingEpoch epoch, long signedBeforeMs) {
+    EngineState tip = epoch.getTipState();
+    long blockTimeMs = epoch.context().replica.getBlockTimeMs(tip);
+    return List.copyOf(records).stream()
+        .filter(record -> record.signed != null && record.signedMs < signedBeforeMs)
+        .map(record -> requireNonNull(record.signed).record())
+        .filter(record -> tip.checkRecord(record, blockTimeMs).isEmpty());
+  }
+}

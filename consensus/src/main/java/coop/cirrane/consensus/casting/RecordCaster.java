@@ -1,0 +1,154 @@
+package coop.cirrane.consensus.casting;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import coop.cirrane.consensus.host.Caster;
+import coop.cirrane.consensus.host.LeaderTargets;
+import coop.cirrane.consensus.safety.PendingBlock;
+import coop.cirrane.core.range.RangeChoices;
+import coop.cirrane.core.range.RangeRecord;
+import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.engine.BlockOutcome;
+import coop.cirrane.ledger.engine.EngineState;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Casts this node's ballots, across epochs. A choice passes from the {@link ChoiceCollector} to
+ * {@link OwnChoices}, through the {@link RecordSigner} into {@link PendingRecords}, and leaves when
+ * the final tally has it. Nothing is signed before the {@link OwnFence} is final.
+ */
+public final class RecordCaster implements Caster {
+  /** What belongs to one voter with one pair of keys. A successor inherits none of it. */
+  private final class VoterBallots {
+    final int voterNumber;
+    final long keyHeight;
+    final OwnChoices choices = new OwnChoices();
+    final PendingRecords records = new PendingRecords(choices);
+    final ChoiceCollector collector =
+        new ChoiceCollector(choices, fence, RecordCaster.this::getEpoch);
+    final RecordSigner signer =
+        new RecordSigner(choices, records, fence, RecordCaster.this::getEpoch);
+    boolean hasFenced;
+
+    VoterBallots(int voterNumber, long keyHeight) {
+      this.voterNumber = voterNumber;
+      this.keyHeight = keyHeight;
+    }
+  }
+
+  private final OwnFence fence;
+  private @Nullable CastingEpoch epoch;
+
+  /** Null while this node has no vote. */
+  private @Nullable VoterBallots ballots;
+
+  public RecordCaster(OwnFence fence) {
+    this.fence = fence;
+  }
+
+  private CastingEpoch getEpoch() {
+    return requireNonNull(epoch, "no epoch has started");
+  }
+
+  public void onEpochStarted(CastingEpoch started) {
+    epoch = started;
+    int selfIndex = started.getSelfIndex();
+    int voterNumber =
+        selfIndex < 0 ? -1 : started.context().epoch.snapshot().getVoterNumber(selfIndex);
+    if (ballots != null
+        && (ballots.voterNumber != voterNumber
+            || ballots.keyHeight != started.getVoter().keyHeight())) {
+      ballots.records.clear();
+      ballots = null;
+      fence.discard();
+    }
+    if (ballots != null) {
+      ballots.records.onEpochStarted();
+    } else if (selfIndex >= 0) {
+      ballots = new VoterBallots(voterNumber, started.getVoter().keyHeight());
+      ballots.collector.onFinalized(started.getFinalizedState(), 0);
+    }
+  }
+
+  /** See {@code Replica.castChoices}. */
+  public boolean addChoices(RangeChoices deferred) {
+    if (ballots == null) {
+      return false;
+    }
+    long endNumber = getEpoch().getFinalizedState().nextNumber();
+    checkArgument(
+        deferred.lastNumber() < endNumber,
+        "a deferred choice must be on a final number below %s, got %s",
+        endNumber,
+        deferred.lastNumber());
+    return ballots.collector.addChoices(deferred);
+  }
+
+  @Override
+  public void onCommitted(ExecutedBlock executed) {
+    if (ballots != null) {
+      BlockOutcome outcome = (BlockOutcome) executed;
+      // The state of a boundary has the next epoch's node indexes.
+      int nodeIndex = outcome.state().epoch().snapshot().indexOfVoter(ballots.voterNumber);
+      boolean isAsked = ballots.choices.onCommitted(outcome, nodeIndex);
+      ballots.collector.onFinalized(
+          outcome.state(), isAsked ? outcome.block().header().batchSize() : 0);
+      ballots.records.removeSettledRecords();
+    }
+  }
+
+  @Override
+  public void castBallots(boolean isRecovered) {
+    CastingEpoch current = getEpoch();
+    if (ballots == null || current.context().isReplaying()) {
+      return;
+    }
+    if (!fence.isConfirmed()) {
+      // Until it is complete, the recovery submits the fence. Two processes with one key do not
+      // replace each other's fence while neither has a ballot to cast.
+      if (isRecovered
+          && (!ballots.hasFenced
+              || ballots.collector.hasUnvisitedPages()
+              || ballots.choices.getByteCount() > 0)) {
+        fence.submitIfDue(current.context(), current.fenceSink());
+      }
+      return;
+    }
+    ballots.hasFenced = true;
+    EngineState tip = current.getTipState();
+    if (fence.isLatestIn(tip)) {
+      for (PendingBlock pending : current.tree().getExecutedPath(tip.blockHash())) {
+        fence.chain.addHeader(pending.block());
+        ballots.collector.visitOpening(
+            (BlockOutcome) requireNonNull(pending.getExecuted()), current.getSelfIndex());
+      }
+      ballots.signer.signDueRecords(current, tip);
+      ballots.collector.scanIfDue();
+    }
+  }
+
+  @Override
+  public void resendBallots(LeaderTargets targets) {
+    if (ballots != null && !getEpoch().context().isReplaying()) {
+      ballots.records.resendRecords(getEpoch(), targets);
+    }
+  }
+
+  /** A head costs the signer a pairing, and it needs one only to shorten its journal. */
+  @Override
+  public void runMaintenance() {
+    if (ballots != null && fence.isConfirmed()) {
+      fence.chain.advanceHead();
+      ballots.records.runMaintenance(getEpoch());
+    }
+  }
+
+  /** Returns the records from before {@code signedBeforeMs} that a new block could hold. */
+  public Stream<RangeRecord> streamOverdueRecords(long signedBeforeMs) {
+    return ballots == null
+        ? Stream.empty()
+        : ballots.records.streamOverdueRecords(getEpoch(), signedBeforeMs);
+  }
+}

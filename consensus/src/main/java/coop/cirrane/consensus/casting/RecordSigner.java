@@ -1,0 +1,221 @@
+package coop.cirrane.consensus.casting;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import coop.cirrane.consensus.ballotsigning.BallotRequest;
+import coop.cirrane.consensus.ballotsigning.BallotResult;
+import coop.cirrane.consensus.casting.PendingRecords.PendingRecord;
+import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.protocol.SubmittedRecord;
+import coop.cirrane.core.range.ChoiceWords;
+import coop.cirrane.core.range.RangeChoices;
+import coop.cirrane.ledger.BallotLimits;
+import coop.cirrane.ledger.engine.EngineState;
+import coop.cirrane.ledger.engine.RecordBudget;
+import coop.cirrane.ledger.engine.TokenBucket;
+import coop.cirrane.ledger.page.PageView;
+import coop.cirrane.ledger.voter.Voter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Turns queued choices into signed records, within the voter's tokens. While it has tokens to
+ * spare, each page gets its own record, which other nodes sign too. Else one record takes many.
+ */
+final class RecordSigner {
+  /** Keeps a record within 8 KiB, and within 16 KiB of a leader's memory. */
+  private static final int MAX_WORD_COUNT = 600;
+
+  /** The records that can follow each other without a pause. The ledger allows at least 20. */
+  private static final int BURST_COUNT = 8;
+
+  /** The choices of this many proposals are likely to equal those of many other nodes. */
+  private static final int MAX_AGGREGATED_BALLOT_COUNT = 8;
+
+  /** The least mean interval between two records on cold or on decided pages. */
+  private static final int BACKGROUND_INTERVAL_MS = 100;
+
+  private final OwnChoices choices;
+  private final PendingRecords records;
+  private final OwnFence fence;
+  private final Supplier<CastingEpoch> getEpoch;
+
+  /** By bucket, the time at which all of this node's records so far have earned their tokens. */
+  private final long[] earnedMs = new long[TokenBucket.values().length];
+
+  private long wakeUpMs = ReplicaContext.NEVER_MS;
+
+  RecordSigner(
+      OwnChoices choices, PendingRecords records, OwnFence fence, Supplier<CastingEpoch> getEpoch) {
+    this.choices = choices;
+    this.records = records;
+    this.fence = fence;
+    this.getEpoch = getEpoch;
+    Arrays.fill(earnedMs, ReplicaContext.NEVER_MS);
+  }
+
+  /** Requires that {@code tip} holds this process's fence, and that the signer has its headers. */
+  void signDueRecords(CastingEpoch epoch, EngineState tip) {
+    EpochContext context = epoch.context();
+    for (TokenBucket bucket : TokenBucket.values()) {
+      Set<PageChoices> queue = choices.getQueue(bucket);
+      while (!queue.isEmpty() && records.hasCapacity(bucket)) {
+        long intervalMs = getIntervalMs(context, bucket);
+        long debtMs = Math.max(0, earnedMs[bucket.ordinal()] - context.getNowMs());
+        long waitMs = debtMs - (BURST_COUNT - 1) * intervalMs;
+        if (waitMs > 0) {
+          scheduleWakeUp(context, waitMs);
+          break;
+        }
+        boolean isSinglePage = debtMs / intervalMs + queue.size() <= BURST_COUNT / 2;
+        if (!signRecord(epoch, tip, bucket, isSinglePage ? 1 : Integer.MAX_VALUE)) {
+          break;
+        }
+      }
+    }
+  }
+
+  /** A fifth of the tokens stays unused, since blocks record at uneven times. */
+  private static long getIntervalMs(EpochContext context, TokenBucket bucket) {
+    int tokenIntervalMs =
+        BallotLimits.getTokenIntervalMs(
+            context.epoch.snapshot(), context.selfIndex, TokenBucket.TOKENS_PER_SECOND);
+    return Math.max(
+        tokenIntervalMs * 5L / 4, bucket == TokenBucket.PROMPT ? 1 : BACKGROUND_INTERVAL_MS);
+  }
+
+  private void scheduleWakeUp(EpochContext context, long waitMs) {
+    if (wakeUpMs <= context.getNowMs() && waitMs < Tuning.TICK_INTERVAL_MS) {
+      wakeUpMs = context.getNowMs() + waitMs;
+      context.runLater(waitMs, context::requestAdvance);
+    }
+  }
+
+  /** Returns false if no queued page of {@code tip} has an unsigned choice. */
+  private boolean signRecord(
+      CastingEpoch epoch, EngineState tip, TokenBucket bucket, int maxPageCount) {
+    EpochContext context = epoch.context();
+    Set<PageChoices> queue = choices.getQueue(bucket);
+    List<PageChoices> pages = new ArrayList<>();
+    List<PageChoices> skippedPages = new ArrayList<>();
+    long load = 0;
+    long coldLoad = 0;
+    int wordCount = 0;
+    while (!queue.isEmpty() && pages.size() < maxPageCount) {
+      PageChoices page = queue.iterator().next();
+      PageView view = page.findView(tip).orElse(null);
+      int pageLoad = view == null ? 0 : view.layout().getLoad(context.getNodeCount());
+      if (load + pageLoad > RecordBudget.MAX_SAFE_LOAD
+          || wordCount + page.getWordCount() > MAX_WORD_COUNT
+          || (!pages.isEmpty() && !isWithinSpan(pages.getFirst(), page))) {
+        break;
+      }
+      // No signature may contradict the final tally, which an earlier process may have filled.
+      choices.settlePage(page, epoch.getFinalizedState(), context.selfIndex);
+      queue.remove(page);
+      if (page.hasUnsignedChoice() && view == null) {
+        skippedPages.add(page); // The next commits make it part of the tip, or remove it.
+      } else if (page.hasUnsignedChoice() && view != null) {
+        pages.add(page);
+        load += pageLoad;
+        coldLoad += view.isHot() ? 0 : pageLoad;
+        wordCount += page.getWordCount();
+      }
+    }
+    queue.addAll(skippedPages);
+    if (pages.isEmpty()) {
+      return false;
+    }
+    long tokenCount = 1 + coldLoad / TokenBucket.COLD_LOAD_PER_TOKEN;
+    takeTokens(context, bucket, tokenCount);
+    if (bucket == TokenBucket.BACKLOG && tokenCount == 1) {
+      takeTokens(context, TokenBucket.PROMPT, 1); // As the ledger does.
+    }
+    pages.sort(Comparator.comparingLong(page -> page.firstNumber));
+    requestSignature(epoch, new PendingRecord(bucket, collectUnsignedChoices(pages), pages));
+    return true;
+  }
+
+  private static boolean isWithinSpan(PageChoices first, PageChoices page) {
+    return ChoiceWords.getWordIndex(Math.abs(page.firstNumber - first.firstNumber))
+        < RangeChoices.MAX_WORD_SPAN / 4;
+  }
+
+  private void takeTokens(EpochContext context, TokenBucket bucket, long tokenCount) {
+    long intervalMs =
+        Math.max(
+            getIntervalMs(context, bucket),
+            tokenCount * getIntervalMs(context, TokenBucket.PROMPT));
+    earnedMs[bucket.ordinal()] =
+        Math.max(earnedMs[bucket.ordinal()], context.getNowMs()) + intervalMs;
+  }
+
+  private static RangeChoices collectUnsignedChoices(List<PageChoices> pages) {
+    Map<Long, Long> wordsByIndex = new TreeMap<>();
+    pages.forEach(page -> page.copyUnsignedWords(wordsByIndex));
+    RangeChoices.Builder builder = new RangeChoices.Builder();
+    wordsByIndex.forEach(
+        (index, word) -> checkState(builder.tryAddWord(index, word), "a record exceeds a limit"));
+    return builder.build();
+  }
+
+  private void requestSignature(CastingEpoch epoch, PendingRecord record) {
+    records.addRecord(record);
+    PageChoices lastPage = record.pages.getLast();
+    Voter voter = epoch.getVoter();
+    if (lastPage.firstNumber >= voter.fenceEndNumber()) {
+      fence.chain.provePageIfOld(lastPage);
+    }
+    // The signer cannot know a choice from before the upgrade until it has seen the page.
+    record.pages.stream()
+        .filter(page -> page.opening.extension().isEmpty())
+        .forEach(fence.chain::provePage);
+    fence.requestUnderFence(
+        new BallotRequest.SignRecord(
+            lastPage.getAnchor(voter), record.choices, isAggregateLikely(epoch.context(), record)),
+        result -> onResult(record, result));
+  }
+
+  /** A BLS signature costs several Ed25519 ones, and helps only if many nodes sign its message. */
+  private static boolean isAggregateLikely(EpochContext context, PendingRecord record) {
+    RangeChoices signed = record.choices;
+    return context.getNodeCount() >= context.replica.config().minBallotGroupSize()
+        && record.pages.size() == 1
+        && (signed.countBallots() <= MAX_AGGREGATED_BALLOT_COUNT
+            || (signed.countBallots() == record.pages.getFirst().opening.batchSize()
+                && IntStream.range(0, signed.wordCount())
+                    .allMatch(index -> (signed.getWord(index) & ~ChoiceWords.ALL_MARKS) == 0)));
+  }
+
+  private void onResult(PendingRecord record, Optional<BallotResult> result) {
+    CastingEpoch epoch = getEpoch.get();
+    if (!records.containsRecord(record)) {
+      return;
+    }
+    switch (result.orElse(null)) {
+      case BallotResult.SignedRecord signed -> {
+        records.onSigned(
+            epoch, record, new SubmittedRecord(signed.record(), signed.blsSignature()));
+        return;
+      }
+      case BallotResult.Contradiction(RangeChoices journaled) ->
+          record.pages.forEach(page -> page.overwrite(journaled));
+      case null -> {}
+      default -> {
+        record.pages.forEach(fence.chain::provePage);
+        takeTokens(epoch.context(), record.bucket, BURST_COUNT);
+      }
+    }
+    records.releaseRecord(epoch, record);
+  }
+}
