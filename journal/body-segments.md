@@ -22,7 +22,7 @@ limit of 256 parts, and change validity.
 - A block's time is fixed up to one interval before its build. A draft is abandoned after 600 ms, far within the 2 s that voters allow.
 - A segment belongs to one parent. The next leader starts on a block that is not notarized yet, as it did before, so it must be able to abandon a draft. Only proposals and single records
   are taken ahead, and both pools can take them back.
-- A follower trusts nothing in a segment's header. It uses the execution only if the block's parent, time and first segments are those that it executed. Each of the three comparisons has a test that fails without it.
+- A follower trusts nothing in a segment's header. It uses the execution only if the block's parent, time and first segments are those that it executed. The comparisons of the time and of both ends of the range each have a test that fails without them.
 - A faulty leader could name one parent in 64 views, or restart a body 127 times. A follower executes only on its newest block, for the next view or the start of a window, three times each.
 - Aggregates are not verified on arrival. Without the executed budget, 127 segments could each hold 128 pairings.
 
