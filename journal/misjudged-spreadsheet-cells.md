@@ -28,4 +28,12 @@ The lists of booleans, placeholders, currency codes and month names are deleted.
 
 **Cost.** `AUTO` and `day 3` need JSON quotes, and so does text beside a boolean of its type. A table with bare text needs a quorum before it is signed.
 
-**Limit.** Bare text without any such sign is text: for a new key or in `sign`, with no number or boolean in a row of its type. That now includes `TBD`, `EUR15`, `OKT-15` and `janv-15`, which the lists refused.
+**Limit.** Bare text without any such sign is text: for a new key or in `sign`, with no number or boolean in a row of its type.
+
+## Three lists return
+
+Without the lists, `sign` and `submit` replaced a key's `0.15` with the string `"TBD"` on four real nodes, and `propose` signed it for a new key, with exit code 0.
+Of 47 cells, 13 that `12e01976` refused were signed, among them `N/A`, `NaN`, `EUR15` and `March-25`. They have the form of names, and neither `sign` nor a new key has a value to compare with.
+
+Refusing all bare text in those two cases would refuse the documented `summer`. So `NumberSubstitutes` keeps the placeholders, and the JDK's currency codes and month names, beside the rules on types.
+The list of booleans stays deleted. Nine cases of `ProposalFileTest.refusesANumberWithAUnitAsTheOnlyValue` failed without it.

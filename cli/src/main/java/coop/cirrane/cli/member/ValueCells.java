@@ -147,6 +147,10 @@ final class ValueCells {
         "value \"%s\" looks like a mistyped number, a number with a unit or a placeholder; write a plain number such as 1234.5, or put text in double quotes",
         cell);
     checkArgument(
+        !NumberSubstitutes.isSubstitute(cell),
+        "value \"%s\" looks like a placeholder, a price or a date; write a plain number such as 1234.5, or put text in double quotes",
+        cell);
+    checkArgument(
         !UPPER_CASE_WORD.matcher(cell).matches(),
         "value \"%s\" can be a localized boolean; write true or false, or put text in double quotes",
         cell);

@@ -203,7 +203,16 @@ class ProposalFileTest {
         "15. Okt 2027",
         "15-DIC-27",
         "окт.15",
-        "15 Jan 2027"
+        "15 Jan 2027",
+        "TBD",
+        "N/A",
+        "nan",
+        "-inf",
+        "EUR15",
+        "OKT-15",
+        "janv-15",
+        "March-25",
+        "October 2027"
       })
   void refusesANumberWithAUnitAsTheOnlyValue(String cell) throws IOException {
     signFile("a.csv", "type,key,value\ndispatch_rule,a,\"" + cell + "\"\n")
@@ -211,7 +220,7 @@ class ProposalFileTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"TBD", "nan", "EUR15", "OKT-15", "janv-15", "October 2027", "forint 15"})
+  @ValueSource(strings = {"pending", "None", "Rp15000", "forint 15"})
   void refusesAnyBareTextBesideANumber(String cell) throws IOException {
     signFile("a.csv", "type,key,value\ndispatch_rule,a," + cell + "\ndispatch_rule,b,15")
         .assertBadInput("line 2: value");
