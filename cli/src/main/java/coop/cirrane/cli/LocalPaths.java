@@ -6,8 +6,9 @@ import picocli.CommandLine.TypeConversionException;
 
 /** Parses every path argument, and refuses those that other tools read as no local path. */
 final class LocalPaths {
-  /** A URL or HOST:PATH. A digit after the first colon belongs to a time, as in backup-12:30. */
-  private static final Pattern REMOTE_LOCATION = Pattern.compile("[^/:]+:(?![0-9])");
+  /** A URL or HOST:PATH. The colon of a time, as in backup-12:30, is neither. */
+  private static final Pattern REMOTE_LOCATION =
+      Pattern.compile("[^/:]+:(?!(?<=[0-9]:)[0-5][0-9](?![0-9]))");
 
   private LocalPaths() {}
 

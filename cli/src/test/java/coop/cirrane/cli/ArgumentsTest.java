@@ -15,6 +15,9 @@ class ArgumentsTest {
         "s3://archive/cirrane",
         "user@nas:/srv",
         "nas:backups",
+        "user@nas:2027/backup",
+        "10.0.0.5:2027",
+        "nas:01",
         "C:\\backup",
         "~/backup",
         "-"
