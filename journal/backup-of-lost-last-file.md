@@ -16,3 +16,7 @@
 A clean stop now writes `segments/synced-height`, which `backup` checks too. It holds a height and not a length, because a repair or a compaction changes lengths. So no start
 needs to delete it, and it stays while a node still lacks the lost blocks. `LedgerRecoveryTest.aLostNewestFileIsReportedUntilTheNodeHasItsBlocksAgain` was seen failing without it.
 A directory that 0.3.0 stopped cleanly has no marker until its next stop.
+
+**The other readers.** On four real nodes, `export` and `audit` of a truncated data directory exited with 0 and gave 2,105 of 3,140 entries. Both now make the same check.
+`restore` and `extract` do not: they are the way to use what remains, a restored node fetches the rest, and an extracted proof is valid for any prefix.
+`StorageCommandsTest.auditAndExportReportALostNewestFileWhileRestoreKeepsThePrefix` was seen failing without it.

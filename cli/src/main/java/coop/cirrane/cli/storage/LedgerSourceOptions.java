@@ -19,8 +19,11 @@ import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.node.audit.Auditor;
+import coop.cirrane.node.storage.LedgerStorage;
+import coop.cirrane.node.storage.segment.PageCopyFiles;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -109,6 +112,10 @@ final class LedgerSourceOptions {
             onExecuted.andThen(new AuditProgress(output)))) {
       if (dataDirectory != null) {
         auditor.addDirectory(dataDirectory);
+        Path segmentDirectory = dataDirectory.resolve(LedgerStorage.SEGMENTS_DIRECTORY);
+        if (Files.isDirectory(segmentDirectory)) {
+          PageCopyFiles.checkSyncedEnd(segmentDirectory);
+        }
       } else {
         try (RemoteLedger remote = connect(genesis)) {
           remote.auditThroughCurrentHead(auditor);

@@ -99,6 +99,21 @@ class StorageCommandsTest {
   }
 
   @Test
+  void auditAndExportReportALostNewestFileWhileRestoreKeepsThePrefix() throws IOException {
+    Path restored = directory.resolve("restored");
+    runCommand(0, "restore", "--from", data, "--data-dir", restored);
+    Files.copy(restored.resolve("segments/synced-height"), data.resolve("segments/synced-height"));
+    runCommand(0, "audit", "--data-dir", data);
+    Files.delete(segments.getLast());
+
+    Path csvFile = directory.resolve("decisions.csv");
+    runCommand(1, "export", "--data-dir", data, "--format", "csv", "--output", csvFile);
+    assertFalse(Files.exists(csvFile));
+    runCommand(1, "audit", "--data-dir", data);
+    runCommand(0, "restore", "--from", data, "--data-dir", directory.resolve("prefix"));
+  }
+
+  @Test
   void extractsProofsFromABackupWithoutChangingIt() throws IOException {
     Path backup = directory.resolve("backup");
     runCommand(0, "backup", "--data-dir", data, "--output", backup);
