@@ -24,6 +24,7 @@ import coop.cirrane.ledger.page.PageView;
 import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.byzantine.CensoringLeader;
 import coop.cirrane.simulation.byzantine.PartForger;
+import coop.cirrane.simulation.byzantine.RecordForger;
 import coop.cirrane.simulation.byzantine.SelectiveLeader;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.ClusterOptions;
@@ -233,6 +234,22 @@ class RecordPipelineTest extends ClusterTest {
             cluster.getInvariants().getBlocks().stream()
                 .skip(height)
                 .anyMatch(block -> block.hasPart(BodyPart.Fences.class)));
+  }
+
+  @Test
+  void aNodesFencesCauseABurstOfBlocksInAnIdleClusterAndThenOneAMinute() {
+    startAtVersion4(createOptions(1, 4).setBehavior(0, SCRIPTED));
+    Adversary adversary = new Adversary(cluster.getNode(0).getProcess());
+    filterMessages(
+        (sender, _, message) -> sender.isHonest() || !(message instanceof Message.BlockProposal));
+    long height = getCommittedHeight();
+    for (int second = 0; second < 180; second++) {
+      Inputs fence = Inputs.ofFence(RecordForger.find(adversary).orElseThrow().signFence());
+      adversary.process().transmit(adversary.getPeerIds(), new Message.InputEscalation(0, fence));
+      advanceSeconds(1);
+    }
+    long blockCount = getCommittedHeight() - height;
+    assertTrue(blockCount >= 15 && blockCount <= 16 + 3 + 3, blockCount + " blocks");
   }
 
   @Test

@@ -1,18 +1,32 @@
 package coop.cirrane.consensus.mempool;
 
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.range.Fence;
 import coop.cirrane.ledger.engine.BlockExecutor;
 import coop.cirrane.ledger.engine.EngineState;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
-/** The newest verified fence of each voter that waits for this node's next block. */
+/**
+ * The newest verified fence of each voter that waits for this node's next block. The ledger allows
+ * a voter far more fences than an idle cluster should write blocks and change leaders for. A fence
+ * beyond the voter's budget here is not work: it waits for a block that other inputs need, and ends
+ * no window.
+ */
 public final class FencePool {
   private final EpochContext context;
   private final Map<Integer, Fence> fencesByVoter = new LinkedHashMap<>();
 
-  public FencePool(EpochContext context) {
+  /** By voter, the time at which its budget is full again. Only commits charge it. */
+  private final Map<Integer, Long> fullTimesMs = new HashMap<>();
+
+  FencePool(EpochContext context) {
     this.context = context;
   }
 
@@ -29,17 +43,52 @@ public final class FencePool {
     }
   }
 
-  public boolean isEmpty() {
-    return fencesByVoter.isEmpty();
+  public boolean needsBlock() {
+    return fencesByVoter.values().stream().anyMatch(fence -> hasBudget(fence, 0));
   }
 
-  /** Empties the pool, and returns whether the block has taken a fence. */
+  /** Returns whether the fence is work also for a leader that saw the commits later. */
+  public boolean isExpected(Fence fence) {
+    return hasBudget(fence, Tuning.REJOIN_REFILL_MS / 4);
+  }
+
+  private boolean hasBudget(Fence fence, long marginMs) {
+    return getFullTimeMs(fence) - context.getNowMs() + marginMs
+        <= (Tuning.REJOIN_BURST_COUNT - 1) * Tuning.REJOIN_REFILL_MS;
+  }
+
+  private long getFullTimeMs(Fence fence) {
+    return Math.max(
+        context.getNowMs(), fullTimesMs.getOrDefault(fence.voterNumber(), ReplicaContext.NEVER_MS));
+  }
+
+  /** Charges the fences of a committed block, and returns whether one was within its budget. */
+  boolean onCommitted(Block block) {
+    boolean hasWork = false;
+    for (BodyPart part : block.hasParts() ? block.getParts() : List.<BodyPart>of()) {
+      if (part instanceof BodyPart.Fences(List<Fence> fences)) {
+        for (Fence fence : fences) {
+          if (hasBudget(fence, 0)) {
+            fullTimesMs.put(fence.voterNumber(), getFullTimeMs(fence) + Tuning.REJOIN_REFILL_MS);
+            hasWork = true;
+          }
+        }
+      }
+    }
+    return hasWork;
+  }
+
+  /** Empties the pool, and returns whether the block has taken a fence that needs it. */
   public boolean takeFences(BlockExecutor executor) {
     boolean hasFence = false;
     for (Fence fence : fencesByVoter.values()) {
-      hasFence |= executor.addFence(fence);
+      hasFence |= executor.addFence(fence) && hasBudget(fence, 0);
     }
     fencesByVoter.clear();
     return hasFence;
+  }
+
+  void clear() {
+    fencesByVoter.clear();
   }
 }

@@ -39,6 +39,7 @@ public final class Mempool {
   private static final int RESERVED_ITEM_COUNT = 4;
 
   public final ProposalPool proposals;
+  public final FencePool fences;
   final RejoinLimiter rejoinLimiter;
 
   private final EpochContext context;
@@ -72,6 +73,7 @@ public final class Mempool {
     this.onWork = onWork;
     addedCounts = new int[context.getNodeCount()];
     proposals = new ProposalPool(context, tree, getBatchIntervalMs, onWork, onStaged);
+    fences = new FencePool(context);
     rejoinLimiter = new RejoinLimiter(context, tree);
   }
 
@@ -219,6 +221,7 @@ public final class Mempool {
 
   public void clear() {
     proposals.clear();
+    fences.clear();
     withdrawals.clear();
     deferredWithdrawals = new FairQueue<>(ArrayDeque::new);
     deferredIds.clear();

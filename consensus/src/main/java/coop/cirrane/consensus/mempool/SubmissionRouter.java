@@ -8,7 +8,6 @@ import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
-import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.Rejoin;
 import coop.cirrane.core.epoch.RulesVersion;
@@ -43,7 +42,7 @@ public final class SubmissionRouter {
    */
   public void onCommitted(Block block, Optional<Head> head) {
     mempool.proposals.onCommitted(block);
-    hasUncoveredRestart |= block.hasPart(BodyPart.Fences.class);
+    hasUncoveredRestart |= mempool.fences.onCommitted(block);
     for (Rejoin rejoin : block.hasParts() ? List.<Rejoin>of() : block.getBody().rejoins()) {
       hasUncoveredRestart |= mempool.rejoinLimiter.onCommitted(rejoin);
     }

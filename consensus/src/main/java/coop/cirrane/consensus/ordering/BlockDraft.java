@@ -2,7 +2,6 @@ package coop.cirrane.consensus.ordering;
 
 import coop.cirrane.consensus.dissemination.BodyStreamer;
 import coop.cirrane.consensus.host.EpochContext;
-import coop.cirrane.consensus.mempool.FencePool;
 import coop.cirrane.consensus.mempool.Mempool;
 import coop.cirrane.consensus.records.RecordPacker;
 import coop.cirrane.consensus.records.RecordPool;
@@ -24,17 +23,14 @@ final class BlockDraft implements InputPipeline.Draft {
   final long startMs;
   private final long timestampMs;
   private final Mempool mempool;
-  private final FencePool fences;
   private final RecordPacker records;
   private final Consumer<Block> onBuilt;
   private boolean hasProposals;
 
-  /** The pools from which a block takes its inputs. */
-  record Pools(Mempool mempool, FencePool fences, RecordPool records) {}
-
   BlockDraft(
       EpochContext context,
-      Pools pools,
+      Mempool mempool,
+      RecordPool recordPool,
       BodyStreamer streamer,
       LedgerState parent,
       long view,
@@ -42,13 +38,12 @@ final class BlockDraft implements InputPipeline.Draft {
       BiConsumer<Block, BodyStreamer.OutgoingBody> onBuilt) {
     this.timestampMs = timestampMs;
     startMs = context.getNowMs();
-    mempool = pools.mempool();
-    fences = pools.fences();
+    this.mempool = mempool;
     builder =
         (EngineBuilder)
             context.replica.ledger().startBlock(parent, view, context.selfIndex, timestampMs);
     body = streamer.startBody(builder, timestampMs);
-    records = pools.records().createPacker(builder.parent(), this::addRecord);
+    records = recordPool.createPacker(builder.parent(), this::addRecord);
     this.onBuilt = block -> onBuilt.accept(block, body);
   }
 
@@ -95,7 +90,7 @@ final class BlockDraft implements InputPipeline.Draft {
     body.flushInputs();
     hasContent |= mempool.takeOtherItems(builder, builder.parent());
     records.takeRecords(isLastBlock || builder.isBoundary());
-    return fences.takeFences(builder.executor()) || hasContent || !isEmpty();
+    return mempool.fences.takeFences(builder.executor()) || hasContent || !isEmpty();
   }
 
   @Override

@@ -7,7 +7,6 @@ import coop.cirrane.consensus.dissemination.Disseminator;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
-import coop.cirrane.consensus.mempool.FencePool;
 import coop.cirrane.consensus.mempool.Mempool;
 import coop.cirrane.consensus.mempool.Outbox;
 import coop.cirrane.consensus.pacing.BlockClock;
@@ -60,7 +59,6 @@ public final class RecordInputPipeline implements InputPipeline {
   private final Runnable onWork;
   private final RecordRelay relay;
   private final RecordPool records;
-  private final FencePool fences;
   private final Mempool mempool;
 
   /** The views of the blocks that have been started ahead. A change of the parent repeats one. */
@@ -92,7 +90,6 @@ public final class RecordInputPipeline implements InputPipeline {
     streamer = new BodyStreamer(context, disseminator);
     relay = new RecordRelay(context, sender);
     records = new RecordPool(context);
-    fences = new FencePool(context);
     mempool =
         new Mempool(
             context,
@@ -121,7 +118,7 @@ public final class RecordInputPipeline implements InputPipeline {
     if (mempool.isAccepting()) {
       mempool.addInputs(senderIndex, inputs.proposals(), inputs.withdrawals(), inputs.evidence());
       for (Fence fence : inputs.fences()) {
-        fences.addFence(senderIndex, fence, (EngineState) tree.getTipState());
+        mempool.fences.addFence(senderIndex, fence, (EngineState) tree.getTipState());
         onWork.run();
       }
     }
@@ -160,6 +157,7 @@ public final class RecordInputPipeline implements InputPipeline {
         && input.proposals().stream().allMatch(builder::addProposal)
         && input.withdrawals().stream().allMatch(builder::addWithdrawal)
         && input.evidence().stream().allMatch(builder::addEvidence)
+        && input.fences().stream().allMatch(mempool.fences::isExpected)
         && input.fences().stream().allMatch(builder.executor()::addFence)
         && input.records().stream()
             .allMatch(record -> builder.executor().addRecord(record).isEmpty());
@@ -239,7 +237,8 @@ public final class RecordInputPipeline implements InputPipeline {
   private BlockDraft createDraft(LedgerState parent, long view, long timestampMs) {
     return new BlockDraft(
         context,
-        new BlockDraft.Pools(mempool, fences, records),
+        mempool,
+        records,
         streamer,
         parent,
         view,
@@ -269,7 +268,7 @@ public final class RecordInputPipeline implements InputPipeline {
 
   @Override
   public long getDueMs(LedgerState parent) {
-    return fences.isEmpty() && (draft == null || draft.isEmpty())
+    return !mempool.fences.needsBlock() && (draft == null || draft.isEmpty())
         ? records.getDueMs((EngineState) parent)
         : ReplicaContext.NEVER_MS;
   }
