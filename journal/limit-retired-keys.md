@@ -9,6 +9,6 @@ verifier has no input but them and the genesis.
 Rotating a key and destroying the old one keeps it from being obtained. Operators can do that; automatic rotation was not tried.
 
 **What could be fixed.** A recent head is the missing input. `--trusted-head` now [refuses evidence and omits votes](trusted-head-retired-keys.md) that rest on earlier keys.
-Only `cirrane verify` has that option: `verifier-js`, the explorer and the dispatchers start from the genesis. A running node knows the current keys, and no longer halts for retired ones.
+`cirrane verify` and `verifier-js` have that option. The explorer and the dispatchers start from the genesis; they could pass the result of `trustHead` in its place. A running node knows the current keys, and no longer halts for retired ones.
 
 An independent model-run review checked this argument, and its corrections are included.

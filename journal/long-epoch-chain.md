@@ -9,7 +9,7 @@ JSON tokens, and the count never falls.
 at a time, and each has the token limit to itself.
 
 **Still open.** The format limits a file to 256 MiB. By arithmetic, that takes over a million changes of weights or member keys, and about 200,000 of
-whole nodes. Lifting it needs receipts that start at a trusted snapshot, which was not tried. The proposal stream has [its own fix](stream-transitions.md).
+whole nodes. The [receipts of rules version 4](range-receipts.md) start at a trusted head, but the commands still write those of version 3 with all transitions. The proposal stream has [its own fix](stream-transitions.md).
 
 **Tests.** `LongEpochChainTest`, and `VerifyCommandTest.verifyReadsTransitionsBeyondTheTokenLimit`.
 

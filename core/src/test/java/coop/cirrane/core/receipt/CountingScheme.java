@@ -14,6 +14,11 @@ final class CountingScheme implements SignatureScheme {
   final LongAdder ed25519Count = new LongAdder();
   final LongAdder blsCount = new LongAdder();
   final LongAdder timeNs = new LongAdder();
+
+  /** The part of {@link #timeNs} on the thread that created this scheme. */
+  final LongAdder ownerTimeNs = new LongAdder();
+
+  private final Thread owner = Thread.currentThread();
   private final SignatureScheme scheme;
 
   CountingScheme(SignatureScheme scheme) {
@@ -25,7 +30,7 @@ final class CountingScheme implements SignatureScheme {
     ed25519Count.increment();
     long startNs = System.nanoTime();
     boolean isValid = scheme.verifyEd25519(key, message, signature);
-    timeNs.add(System.nanoTime() - startNs);
+    addTime(startNs);
     return isValid;
   }
 
@@ -34,8 +39,14 @@ final class CountingScheme implements SignatureScheme {
     blsCount.increment();
     long startNs = System.nanoTime();
     boolean isValid = scheme.verifyBls(keys, message, signature);
-    timeNs.add(System.nanoTime() - startNs);
+    addTime(startNs);
     return isValid;
+  }
+
+  private void addTime(long startNs) {
+    long intervalNs = System.nanoTime() - startNs;
+    timeNs.add(intervalNs);
+    ownerTimeNs.add(Thread.currentThread().equals(owner) ? intervalNs : 0);
   }
 
   @Override

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /**
  * Receipts of 600 nodes at 3,000 proposals and 20 blocks a second, with real signatures and the
  * paths of a ledger of three years. A client follows all decisions, or a share of them. Times are
- * the CPU time of one thread, so run it with the common pool's parallelism set to 0.
+ * CPU time, with the signature checks of all threads stated apart.
  */
 class RangeReceiptBenchmark {
   private static final int WARM_UP_BLOCK_COUNT = 120;
@@ -68,7 +68,7 @@ class RangeReceiptBenchmark {
     for (int index = 0; index < blocks.size(); index++) {
       if (index == WARM_UP_BLOCK_COUNT) {
         Arrays.fill(timesNs, 0);
-        List.of(scheme.ed25519Count, scheme.blsCount, scheme.timeNs)
+        List.of(scheme.ed25519Count, scheme.blsCount, scheme.timeNs, scheme.ownerTimeNs)
             .forEach(adder -> adder.reset());
         byteCount = 0;
         receiptCount = 0;
@@ -96,12 +96,12 @@ class RangeReceiptBenchmark {
     double divisor = 1_000.0 * receiptCount;
     return String.format(
         Locale.ROOT,
-        "%d B, select %.1f us, write %.1f us, read %.1f us, verify %.1f us, of which %.1f us are %.2f Ed25519 and %.3f BLS",
+        "%d B, select %.1f us, write %.1f us, read %.1f us, verify %.1f us, and %.1f us for %.2f Ed25519 and %.3f BLS",
         byteCount / receiptCount,
         timesNs[0] / divisor,
         timesNs[1] / divisor,
         timesNs[2] / divisor,
-        timesNs[3] / divisor,
+        (timesNs[3] - scheme.ownerTimeNs.sum()) / divisor,
         scheme.timeNs.sum() / divisor,
         scheme.ed25519Count.doubleValue() / receiptCount,
         scheme.blsCount.doubleValue() / receiptCount);
@@ -111,7 +111,6 @@ class RangeReceiptBenchmark {
   private static String measureSingles(RangeChain chain, List<Block> blocks) {
     var selector = new RecordSelector(chain);
     List<Block> sample = blocks.subList(BLOCK_COUNT - 100, BLOCK_COUNT);
-    long[] timesNs = new long[1];
     long[] sums = new long[5];
     for (Block block : sample) {
       RecordSelection selection =
@@ -122,7 +121,7 @@ class RangeReceiptBenchmark {
               false);
       RangeReceipt receipt = new ProofAssembler(chain).createReceipt(selection, block.head, 0);
       var verifier = new ReceiptVerifier(NativeSignatureScheme.INSTANCE, chain.genesis());
-      var _ = measure(timesNs, 0, () -> verifier.verify(receipt));
+      verifier.verify(receipt);
       sums[0] +=
           new BundleWriter(chain, 0).writeBundles(block.head, List.of(selection)).getFirst().length;
       sums[1] += Json.toBytes(receipt).length;
@@ -132,13 +131,12 @@ class RangeReceiptBenchmark {
     }
     return String.format(
         Locale.ROOT,
-        "%d B, %d B of JSON, %.1f records, %.1f anchors, %.1f of them with a path, verify %d us",
+        "%d B, %d B of JSON, %.1f records, %.1f anchors, %.1f of them with a path",
         sums[0] / 100,
         sums[1] / 100,
         sums[2] / 100.0,
         sums[3] / 100.0,
-        sums[4] / 100.0,
-        timesNs[0] / 100_000);
+        sums[4] / 100.0);
   }
 
   private static <T> T measure(long[] timesNs, int index, Supplier<T> step) {
