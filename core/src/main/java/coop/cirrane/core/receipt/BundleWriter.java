@@ -14,7 +14,6 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.LongStream;
 
 /**
  * Encodes the receipts of one connection, so that it sends each record, header and snapshot once
@@ -24,12 +23,6 @@ import java.util.stream.LongStream;
 public final class BundleWriter {
   /** A bundle ends with the receipt that takes its encoding or its new values past this size. */
   private static final int TARGET_BUNDLE_SIZE = 8 << 20;
-
-  /**
-   * A gap between anchors is filled with headers if there are at most so many, and the reader has
-   * them. A reference takes 4 bytes, and a path about 500.
-   */
-  private static final int MAX_FILLED_GAP = 16;
 
   /** A verifier remembers twice as many epochs, since its other connections can be ahead. */
   private static final int REMEMBERED_EPOCH_COUNT = 32;
@@ -177,7 +170,7 @@ public final class BundleWriter {
 
   private void writeGroup(Group group, ByteWriter writer) {
     BlockHeader opening = group.opening;
-    List<AnchorLink> links = assembler.linkAnchors(opening, fillGaps(group));
+    List<AnchorLink> links = assembler.linkAnchors(opening, group.anchorHeights);
     writer.writeCount(values.addHeader(opening.height())).writeCount(links.size());
     for (AnchorLink link : links) {
       writer.writeCount(values.addHeader(link.header().height())).writeOptional(link.logPath());
@@ -188,21 +181,5 @@ public final class BundleWriter {
         source
             .getBatchTree(opening)
             .proveInclusion(Longs.toArray(group.itemsByPosition.keySet()), opening.batchSize()));
-  }
-
-  private List<Long> fillGaps(Group group) {
-    List<Long> heights = new ArrayList<>();
-    long previous = group.opening.height();
-    for (long height : group.anchorHeights) {
-      // The headers after a carried batch are of an earlier version.
-      if (height - previous - 1 <= MAX_FILLED_GAP
-          && group.opening.extension().isPresent()
-          && LongStream.range(previous + 1, height).allMatch(values::hasHeader)) {
-        LongStream.range(previous + 1, height).forEach(heights::add);
-      }
-      heights.add(height);
-      previous = height;
-    }
-    return heights;
   }
 }

@@ -17,12 +17,6 @@ import org.jspecify.annotations.Nullable;
  * serves the receipts of the block's proposals. Not thread-safe.
  */
 public final class RecordedBlock {
-  /**
-   * The index costs about as much as so many searches of all records, and then makes a search some
-   * 20 times faster. So a node with few receipts never builds it. See journal/range-receipts.md.
-   */
-  private static final int SEARCH_COUNT_BEFORE_INDEX = 8;
-
   /** The index covers the highest words only: 65,536 numbers, or 20 s of the peak. */
   private static final int MAX_INDEXED_WORD_COUNT = 2_048;
 
@@ -30,7 +24,6 @@ public final class RecordedBlock {
   private final List<RangeRecord> records;
   private final int[][] signerIndexes;
   private final long[] anchorHeights;
-  private int searchCount;
   private @Nullable WordIndex index;
 
   /** Receives the ballots of a block on one number, and returns whether it needs more. */
@@ -113,11 +106,11 @@ public final class RecordedBlock {
 
   /** Visits the records with a ballot on {@code number}, in order. */
   void visitBallots(long number, BallotVisitor visitor) {
-    if (index == null && ++searchCount > SEARCH_COUNT_BEFORE_INDEX) {
+    if (index == null) {
       index = new WordIndex(records);
     }
-    long offset = index == null ? -1 : ChoiceWords.getWordIndex(number) - index.firstWordIndex;
-    if (index == null || offset < 0) {
+    long offset = ChoiceWords.getWordIndex(number) - index.firstWordIndex;
+    if (offset < 0) {
       for (int recordIndex = 0; recordIndex < records.size(); recordIndex++) {
         Choice choice = records.get(recordIndex).choices().get(number);
         if (choice != Choice.BLANK && !visitor.visitBallot(recordIndex, choice)) {

@@ -93,10 +93,6 @@ final class SentValues {
     return newSize;
   }
 
-  boolean hasHeader(long height) {
-    return headerIdsByHeight.containsKey(height);
-  }
-
   /** Adds the block's header unless the table has it, and returns its index. */
   @CanIgnoreReturnValue
   int addHeader(long height) {
