@@ -52,7 +52,7 @@
       <id>mutate-core</id>
       <properties>
         <mutation.skip>false</mutation.skip>
-        <targetClasses>coop.cirrane.core.receipt.*Verifier,coop.cirrane.core.receipt.BallotColumn,coop.cirrane.core.receipt.BallotSignatureCache,coop.cirrane.core.receipt.ConsistencyProof,coop.cirrane.core.epoch.Quorums,coop.cirrane.core.*.EpochTransition,coop.cirrane.core.block.Head,coop.cirrane.core.vote.Certificate,coop.cirrane.core.vote.Statement</targetClasses>
+        <targetClasses>coop.cirrane.core.receipt.*Verifier,coop.cirrane.core.receipt.BallotColumn,coop.cirrane.core.receipt.*SignatureCache,coop.cirrane.core.receipt.ConsistencyProof,coop.cirrane.core.epoch.Quorums,coop.cirrane.core.*.EpochTransition,coop.cirrane.core.block.Head,coop.cirrane.core.vote.Certificate,coop.cirrane.core.vote.Statement</targetClasses>
         <targetTests>coop.cirrane.core.*Test</targetTests>
       </properties>
     </profile>

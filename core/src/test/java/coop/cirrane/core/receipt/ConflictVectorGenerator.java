@@ -16,6 +16,7 @@ import coop.cirrane.core.block.RecordEvidence;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.epoch.SnapshotChange;
 import coop.cirrane.core.evidence.Ancestry;
 import coop.cirrane.core.evidence.EpochRecord;
@@ -23,7 +24,9 @@ import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.KeyChange;
+import coop.cirrane.core.range.Anchor;
 import coop.cirrane.core.range.RangeChoices;
+import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
 import java.util.List;
@@ -55,6 +58,18 @@ final class ConflictVectorGenerator {
     return new EpochRecord(
         chain.epoch().number(),
         chain.signRecord(anchor, RangeChoices.of(Map.of(number, choice)), nodeIndexes));
+  }
+
+  private EpochRecord signAbove(BlockHeader header, Choice choice) {
+    Snapshot snapshot = chain.epoch().snapshot();
+    return new EpochRecord(
+        snapshot.epoch(),
+        RangeRecord.sign(
+            chain.genesis().ledgerId(),
+            new Anchor(header.height() + 1, header.computeHash()),
+            RangeChoices.of(Map.of(number, choice)),
+            snapshot.getVoterNumber(OFFENDER),
+            chain.keys.getSigner(snapshot.getNode(OFFENDER))));
   }
 
   private Evidence createPair(EpochRecord first, EpochRecord second, Optional<Ancestry> ancestry) {
@@ -137,6 +152,29 @@ final class ConflictVectorGenerator {
         proveOffense(createPair(yes, sign(opening, NO, 0, 2), Optional.empty())),
         error,
         "the offender has signed one record");
+    vectors.addInvalid(
+        "offense-framed-first",
+        proveOffense(
+            createPair(sign(opening, YES, 0, 2), sign(opening, NO, OFFENDER), Optional.empty())),
+        error,
+        "the offender has not signed the first record");
+    vectors.addInvalid(
+        "offense-other-heights",
+        proveOffense(
+            createPair(signAbove(opening, YES), signAbove(later, NO), Optional.of(ancestry))),
+        error,
+        "both anchors name a height above their blocks");
+    var oldRecord = new EpochRecord(0, sign(opening, YES, 0).record());
+    Evidence oldPair =
+        new Evidence.OfRecords(
+            evidence.epoch(), 0, number, oldRecord, sign(opening, NO, 0), Optional.empty());
+    vectors.addInvalid(
+        "offense-old-epoch",
+        prove(
+            new Entry.Offense("node-0000", oldPair.epoch(), oldPair.kind(), oldPair.computeHash()),
+            oldPair),
+        error,
+        "a record names an epoch of version 3");
     BlockHeader sibling =
         Json.parse(
             Json.toBytes(edit(opening, tree -> tree.put("timestamp_ms", 1))), BlockHeader.class);
@@ -256,6 +294,13 @@ final class ConflictVectorGenerator {
         edit(proveOffense(evidence, recorded), tree -> tree.remove("ancestry")),
         error,
         "nothing links the two anchors");
+
+    vectors.addInvalid(
+        "offense-no-recorded",
+        edit(
+            proveOffense(evidence, recorded), tree -> tree.remove(List.of("recorded", "ancestry"))),
+        "recorded ballot",
+        "the counted record is missing");
 
     chain.closeEpoch(new SnapshotChange.PutNode(chain.keys.createNode(getOffenderId(), 12, 1)));
     Evidence renewed = createContradiction(sign(chain.commitBlock(), NO, OFFENDER));

@@ -51,6 +51,7 @@ final class RangeVectorGenerator {
     generator.addUpgrade();
     generator.addAnchors();
     generator.addOutcomes();
+    generator.addThresholds();
     generator.addBoundaries();
     new ConflictVectorGenerator(generator.chain, generator.vectors).addCases();
     return generator.vectors.listFiles();
@@ -165,6 +166,8 @@ final class RangeVectorGenerator {
         "has no range records",
         "weight_epoch has version 3");
 
+    addCarriedChild(carried, receipt);
+
     EpochRecord other = chain.addBallot(carried + 1, YES, 0, 1, 2, 3);
     RangeReceipt renumbered =
         replaceBallots(
@@ -187,6 +190,21 @@ final class RangeVectorGenerator {
         replaceBallots(receipt, List.of(), record),
         "nothing links",
         "the anchor is a header of version 3");
+  }
+
+  private void addCarriedChild(long number, RangeReceipt receipt) {
+    BlockHeader child =
+        editHeader(
+            chain.getHeader(chain.height()),
+            tree -> tree.put("parent_hash", receipt.openingHeader().computeHash().toHex()));
+    var record =
+        new EpochRecord(
+            1, chain.signRecord(child, RangeChoices.of(Map.of(number, YES)), 0, 1, 2, 3));
+    vectors.addInvalid(
+        "receipt-old-parent",
+        replaceBallots(receipt, List.of(new AnchorLink(child, Optional.empty())), record),
+        "does not descend",
+        "parent_hash links an anchor to a header of version 3, which gives no number");
   }
 
   private static RangeReceipt replaceBallots(
@@ -475,6 +493,92 @@ final class RangeVectorGenerator {
         "it expires although the ballots reject it");
   }
 
+  /** The required weight is 68 of 101. */
+  private void addThresholds() {
+    long number = open(HOUR_MS, RULE);
+    chain.addBallot(number, NO, 1);
+    chain.addBallot(number, ABSTAIN, 3);
+    vectors.addValid(
+        "receipt-withdrawn-33",
+        chain.createReceipt(decide(number, Outcome.WITHDRAWN), 0),
+        "68 of 101 can still pass it");
+    addForged(
+        "rejected-33", number, Outcome.REJECTED, _ -> {}, "reachable", "33 of 101 reject at 67%");
+    addForged(
+        "other-no-weight",
+        number,
+        Outcome.REJECTED,
+        put("no_weight", 21),
+        "weights",
+        "no_weight is not that of the column");
+    addForged(
+        "other-abstain-weight",
+        number,
+        Outcome.REJECTED,
+        put("abstain_weight", 14),
+        "weights",
+        "abstain_weight is not that of the column");
+    for (String name : List.of("proposal_id", "opening_hash")) {
+      addForged(
+          "other-" + name.replace('_', '-'),
+          number,
+          Outcome.WITHDRAWN,
+          tree -> tree.put(name, SigningQuorum.OTHER_HASH.toHex()),
+          "does not name",
+          "the entry has another " + name);
+    }
+    addForged(
+        "before-weight-epoch",
+        number,
+        Outcome.WITHDRAWN,
+        put("epoch", 0),
+        "weight_epoch",
+        "weight_epoch is after the entry's");
+    long deadlineMs = chain.getProposal(number).proposal().deadlineMs();
+    addForged(
+        "expired-at-deadline",
+        number,
+        Outcome.EXPIRED,
+        tree -> tree.put("timestamp_ms", deadlineMs).put("counted_ms", deadlineMs),
+        "not after",
+        "it expires at its deadline");
+    chain.addBallot(number, ABSTAIN, 6);
+    Entry entry = decide(number, Outcome.REJECTED);
+    chain.addBallot(number, YES, 0);
+    chain.commitBlock();
+    RangeReceipt receipt = chain.createReceipt(entry, 0);
+    vectors.addValid(
+        "receipt-abstentions", receipt, "abstentions complete a rejection, and node 0 votes late");
+    var blank =
+        new EpochRecord(
+            1,
+            chain.signRecord(
+                chain.getHeader(chain.height() - 1), RangeChoices.of(Map.of(number - 1, YES)), 0));
+    vectors.addInvalid(
+        "receipt-late-blank",
+        edit(
+            receipt,
+            tree ->
+                getArray(tree, "late_records")
+                    .set(0, toTree(replaceBallots(receipt, List.of(), blank)).at("/records/0"))),
+        "adds no ballot",
+        "a late record has no ballot on the proposal");
+
+    number = open(HOUR_MS, RULE);
+    chain.addBallot(number, YES, 0, 1, 3, 6);
+    vectors.addValid(
+        "receipt-passed-68",
+        chain.createReceipt(decide(number, Outcome.PASSED), 0),
+        "68 of 101 pass at 67%");
+    addForged(
+        "withdrawn-68",
+        number,
+        Outcome.WITHDRAWN,
+        _ -> {},
+        "neither expired",
+        "it is withdrawn with the required weight");
+  }
+
   private void addBoundaries() {
     long blank = open(4_000, RULE);
     long blankOverdue = open(500, RULE);
@@ -589,6 +693,33 @@ final class RangeVectorGenerator {
         "a head of version 3 has the form of version 4");
   }
 
+  /** Returns the receipt under a signed head whose log holds a header with an altered snapshot. */
+  private RangeReceipt forgeHeaderLog(RangeReceipt receipt) {
+    PinnedSnapshot pinned = receipt.base().snapshots().getFirst();
+    Snapshot snapshot =
+        Json.parse(
+            Json.toBytes(
+                edit(
+                    pinned.snapshot(),
+                    tree -> ((ObjectNode) tree.at("/nodes/6")).put("region", "other"))),
+            Snapshot.class);
+    BlockHeader header =
+        editHeader(
+            pinned.header(),
+            tree -> tree.put("snapshot_hash", snapshot.hash().toHex()).put("header_count", 0));
+    BlockHeader head =
+        editHeader(
+            receipt.base().head().header(),
+            tree ->
+                tree.put("header_count", 1)
+                    .put("header_root", header.toLogLeaf().computeHash().toHex()));
+    return receipt.withBase(
+        new ProofBase(
+            chain.signHead(head),
+            List.of(),
+            List.of(new PinnedSnapshot(snapshot, header, List.of()))));
+  }
+
   private void addTrustedHeads(Entry earlyEntry, Entry entry) {
     vectors.addFile("trusted/receipt-old-head.json", chain.createReceipt(entry, 0));
     vectors.addFile("trusted/head-2.json", chain.signHead());
@@ -627,9 +758,20 @@ final class RangeVectorGenerator {
                   .put("boundary_hash", chain.getHeaderOfEpoch(1).computeHash().toHex());
             });
     vectors.addFile("trusted/receipt-tail.json", tail);
+    RangeReceipt oneEpoch = chain.createReceipt(earlyEntry, 3);
+    vectors.addFile(
+        "trusted/receipt-surplus-snapshot.json",
+        oneEpoch.withBase(new ProofBase(head, List.of(), pinned.base().snapshots())));
+    vectors.addFile("trusted/receipt-forged-log.json", forgeHeaderLog(oneEpoch));
 
     String trust2 = " --trusted-head trusted/head-2.json --snapshot trusted/snapshot-2.json";
     String trust3 = " --trusted-head trusted/head-3.json --snapshot trusted/snapshot-3.json";
+    vectors.addCase(
+        1, "a snapshot is not needed", "trusted/receipt-surplus-snapshot.json" + trust3);
+    vectors.addCase(
+        1,
+        "the head's log names another snapshot than the transitions",
+        "trusted/receipt-forged-log.json --transitions trusted/chain-3.json");
     vectors.addCase(
         0, "no transition, and two earlier snapshots", "trusted/receipt-pinned.json" + trust3);
     vectors.addCase(
