@@ -70,6 +70,9 @@ public final class ProgressMonitor {
     } else if (waitMs >= timeoutMs / 2) {
       certificateFetcher.requestCertificates(timeoutMs / 2, waitMs >= timeoutMs);
     }
+    if (!isLeader && waitMs >= timeoutMs / 2) {
+      certificateFetcher.informLeader();
+    }
     if (!isLeader
         && waitMs >= timeoutMs
         && context.getNowMs() - stallHandledMs >= timeoutMs

@@ -23,6 +23,9 @@ public final class CertificateFetcher {
   private long continuedMs = ReplicaContext.NEVER_MS;
   private long continuedView = Views.BASE_VIEW;
 
+  /** The first window of an epoch starts without a certificate. */
+  private long informedView = 0;
+
   public CertificateFetcher(EpochContext context, CertificateStore certificates, BlockTree tree) {
     this.context = context;
     this.certificates = certificates;
@@ -42,13 +45,29 @@ public final class CertificateFetcher {
       sendRequest(peerIndex);
       if (isStalled) {
         // Peers are drawn by weight, so none may ask a light node that alone holds a certificate.
-        context.send(
-            peerIndex,
-            new Message.Certificates(
-                context.getEpochNumber(),
-                certificates.getCertificatesFrom(certificates.getNotarizedView())));
+        sendCertificates(peerIndex);
       }
     }
+  }
+
+  /**
+   * Sends a leader whose first block is late the certificates that start its window, once. It drops
+   * those of the collectors that it ignores, and its own requests can miss every holder.
+   */
+  public void informLeader() {
+    long view = certificates.getCurrentView();
+    if (Views.isWindowStart(view) && view > informedView) {
+      informedView = view;
+      sendCertificates(context.schedule.getLeader(certificates.getCurrentWindow()));
+    }
+  }
+
+  private void sendCertificates(int peerIndex) {
+    context.send(
+        peerIndex,
+        new Message.Certificates(
+            context.getEpochNumber(),
+            certificates.getCertificatesFrom(certificates.getNotarizedView())));
   }
 
   /**

@@ -40,9 +40,17 @@ public final class DelayInvariant {
 
   private record Window(long epoch, long number) {}
 
-  /** {@code dueMs} is on the clock of {@link #getUnexcusedTimeMs}. */
+  /**
+   * {@code dueMs} is on the clock of {@link #getUnexcusedTimeMs}. {@code isRequired} is tested
+   * then.
+   */
   private record Expectation(
-      Kind kind, Supplier<String> description, long startMs, long dueMs, BooleanSupplier isMet) {}
+      Kind kind,
+      Supplier<String> description,
+      long startMs,
+      long dueMs,
+      BooleanSupplier isMet,
+      BooleanSupplier isRequired) {}
 
   private final SimulatedCluster cluster;
   private final Invariants invariants;
@@ -91,7 +99,10 @@ public final class DelayInvariant {
                             || invariants.findDecision(proposal.id()).isPresent()));
   }
 
-  /** Expects that the chain records a choice, before or after the outcome. */
+  /**
+   * Expects that the chain records a choice, before or after the outcome, unless only abandoned
+   * blocks hold the proposal.
+   */
   void expectBallot(SimulatedNode node, SignedProposal proposal, Choice choice) {
     if (!isStopped) {
       expect(
@@ -99,7 +110,8 @@ public final class DelayInvariant {
           () -> "the chain lacks the " + choice + " of " + node + " on " + proposal,
           BALLOT_DELAY_MS,
           () ->
-              invariants.isBallotRecorded(node.getId(), proposal.id()) || isNearDeadline(proposal));
+              invariants.isBallotRecorded(node.getId(), proposal.id()) || isNearDeadline(proposal),
+          () -> invariants.isOpened(proposal.id()));
     }
   }
 
@@ -163,6 +175,15 @@ public final class DelayInvariant {
 
   private void expect(
       Kind kind, Supplier<String> description, long delayMs, BooleanSupplier isMet) {
+    expect(kind, description, delayMs, isMet, () -> true);
+  }
+
+  private void expect(
+      Kind kind,
+      Supplier<String> description,
+      long delayMs,
+      BooleanSupplier isMet,
+      BooleanSupplier isRequired) {
     followWindows();
     expectations.add(
         new Expectation(
@@ -170,7 +191,8 @@ public final class DelayInvariant {
             description,
             cluster.getEvents().getTimeMs(),
             getUnexcusedTimeMs() + delayMs + (isLeaderFaulty ? FAULTY_WINDOW_MS : 0),
-            isMet));
+            isMet,
+            isRequired));
   }
 
   private long getUnexcusedTimeMs() {
@@ -187,7 +209,7 @@ public final class DelayInvariant {
       if (getUnexcusedTimeMs() > expectation.dueMs()) {
         expectations.remove(expectation);
         Violation.check(
-            false,
+            !expectation.isRequired().getAsBoolean(),
             expectation.kind(),
             "%s after %d ms",
             expectation.description().get(),
