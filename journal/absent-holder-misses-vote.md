@@ -13,4 +13,11 @@ A connection that survives a pause or a partition delivers what was written to i
 `aVoteReachesThePartitionedHolderOfARivalThatAgreesWithTheChain`. The latter replaces a `knownIssue` test whose partition of 90 s closed no connection.
 
 **Cost.** Up to about 4,096 votes in 500 ms, over all peers. A receiver verifies only those that prove an offense, unless it is an aggregator or the sender signed them. Not measured.
-Nothing acknowledges a vote, so one is still missed if a full queue drops every copy on connections that stay open. Only the simulator has shown that (`knownIssueAVoteMissesItsRivalIfOpenConnectionsLoseEveryCopy`). No fix was tried: an acknowledgment changes the protocol, and a resend after each drop adds to the overload.
+
+## Full queues
+
+Nothing acknowledges a vote, so one was still missed if a full queue dropped every copy on connections that stayed open. The transport now reports a drop once, when that peer's queue has drained,
+and the same resend follows. An acknowledgment would change the protocol, and a resend after each drop would add to the overload; both were rejected on paper.
+
+`PeerTransportTest.reportsDroppedFramesOnceTheirQueueHasDrained` failed without the report. `DurableClaimTest.aVoteReachesItsRivalOnceTheQueuesThatDroppedEveryCopyHaveDrained` covers the resend.
+A receiver whose own inbound backlog overflows drops frames without a report to their sender.

@@ -16,3 +16,5 @@ leader can still build one.
 
 **Rerun.** In the `add_node` case, the 150 new nodes would give one member 45%, so its proposals now [wait for the operators](dominant-member.md). With node weights of
 10,000 in place of 100, and nothing else changed, all 60 are decided.
+
+Without the charge for membership changes, the `membership_change` case of the `BallotLoadTest` above fails, with 12 decisions in one block.

@@ -38,6 +38,22 @@ Half of what remains is two index seeks per decision, for a late record that pre
 
 The restoration of stored questions and `EarlierBallotChecker` now pause for three times each step. That bounds them, and its gain was not measured.
 
+## Result
+
+22 one-core nodes on an idle machine with 32 AMD EPYC cores, three alternating runs of each commit, with the median and range:
+
+| | `12e01976` | `266400cf` |
+| --- | --- | --- |
+| p99 without a fault, ms | 187 (185 to 188) | 178 (173 to 179) |
+| p99 under weight changes, ms | 471 (366 to 478) | 278 (247 to 280) |
+| Cores of the median node then | 0.89 (0.89 to 0.90) | 0.72 (0.70 to 0.72) |
+| p99 in the pause, of the proposals that need no paused node, ms | 1,606 (1,224 to 1,807) | 768 (694 to 871) |
+| Proposals that failed in the pause, of 165,000 | 888 (740 to 1,907) | 883 (498 to 1,311) |
+| Restart until ready, s | 39.6 (39.5 to 42.7) | 18.8 (17.7 to 23.1) |
+| p99 during the restart, ms | 298 (285 to 379) | 366 (220 to 481) |
+
+No proposal failed in another step. 600 nodes were not run. The failures in the pause have [another cause](failover-burst-refused.md).
+
 **Tests.** `HistorySearchCostTest` counts the block reads. `NodeHostTest` checks the priority, and `JournalBatchesTest.restoringPositionsTakesAQuarterOfTheTime` the pause.
 
 **Cost.** Up to 16 MiB of heap. On a saturated core the search gets about 1% of the time. Its queue is on disk, so no block's search is lost, but the entry of a changed choice then waits for

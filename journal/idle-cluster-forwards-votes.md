@@ -1,4 +1,4 @@
-# An idle cluster forwarded votes without end (partly fixed)
+# An idle cluster forwarded votes without end
 
 **Found by** a model-run review, and a model-run test in which honest nodes still exchanged claims 140 s after many quick epochs. That run was not repeated; the simulator shows two causes.
 
@@ -13,5 +13,10 @@ Three real idle nodes last forwarded a vote after 31 s; those of `2ccc73b2` went
 
 **Cost.** A vote of an epoch before the last 8 can get one broadcast per aggregator, not three.
 
-**Still open.** A node that has timed out alone cannot tell that from a lost quorum, so its retention clock stands still until the window ends. In an idle cluster it forwards its
-votes every 10 s meanwhile (`knownIssueANodeThatTimedOutAloneForwardsItsVoteUntilTheWindowEnds`). Letting the clock run was rejected on paper: claims could then expire before they can leave.
+## A node that timed out alone
+
+Such a node cannot tell that from a lost quorum, so its retention clock stands still until the window ends. In an idle cluster it forwarded its votes every 10 s meanwhile.
+Letting the clock run was rejected on paper: claims could then expire before they can leave.
+
+The interval now doubles with each forward while that clock stands still, and is 10 s again as soon as it runs. A peer that returns meanwhile gets its [resend](absent-holder-misses-vote.md).
+`DurableClaimTest.aNodeThatTimedOutAloneBacksOffUntilTheWindowEnds` sees 3 forwards in 700 s, and saw one every 10 s without the fix.

@@ -15,6 +15,17 @@ still halt in all 11 real forks of that class.
 **Cost.** After a real fork, a branch that has since retired or outweighed most of the other branch's signers reports the fork and does not
 halt. Its nodes hold the same chain and receive the same certificate as in the attack, so no rule can halt in only one of the two cases.
 
-**Limit.** A node whose ledger is still in the old epoch, as during a catch-up from the genesis, takes those keys for current ones.
-It can be halted or misled like a verifier that starts from the genesis.
-`DeepForkTest.knownIssueRetiredKeysHaltANodeThatIsStillInTheirEpoch` shows the halt.
+## A node that is still in the old epoch
+
+Such a node, as during a catch-up from the genesis, takes those keys for current ones. It can be halted or misled like a verifier that starts from the genesis
+(`DeepForkTest.retiredKeysHaltANodeOnlyWhileItIsInTheirEpoch`). Only an input from its operator can prevent that, so `node.json` has `trusted_head_file`.
+
+| Option | Result |
+| --- | --- |
+| Suppress the halt before the trusted epoch | Rejected on paper: the node would still commit forged blocks, and serve them. |
+| Trust an epoch number and a snapshot hash | Rejected on paper: a forged chain of epochs can [leave the true one and return](trusted-head-retired-keys.md), and the node would store its snapshots. |
+| **Start the replica only after a checkpoint of the trusted epoch or a later one, with the file's own transitions** | The replica never runs in an old epoch, and the backfill already links its blocks down from the checkpoint. |
+
+**Tests.** `LedgerSyncTest.aNodeBeforeItsTrustedEpochWaitsForATrueCheckpoint` installed a forged checkpoint when the fetch ignored the head. `refusesATrustedHeadOfAnotherBranch` covers a wrong file. It was not run on real processes.
+
+**Cost.** Such a node waits without limit until a peer of that epoch answers, and fetches a checkpoint even for a small lag. Without the setting the limit remains.

@@ -11,5 +11,9 @@ All nodes were ready, and nothing committed.
 
 **Real processes**, one run each. The case and its control pass.
 
-**Cost.** One more message per connection in version 4 of the signer protocol. A journal of an earlier release is bound at its first use,
-so a wrong one of that release is not noticed (`knownIssueAJournalWithoutALedgerIdServesAnotherLedger`).
+**Cost.** One more message per connection in version 4 of the signer protocol.
+
+## Journals of earlier releases
+
+These were still bound at their first use, so a wrong one was not noticed. Nothing in such a journal names its ledger, so the signer now refuses to start with a used journal and no `ledger-id` file, unless `signer.json` has `ledger_id`.
+A new or missing journal has signed nothing, and is bound as before. `RemoteSignerTest.aUsedJournalWithoutALedgerIdRequiresAConfiguredOne` failed without the check. The cost is one upgrade step from 0.2.0.
