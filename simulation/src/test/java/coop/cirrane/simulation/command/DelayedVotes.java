@@ -3,11 +3,12 @@ package coop.cirrane.simulation.command;
 import com.google.common.primitives.Ints;
 import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.block.Block;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.ledger.Batch;
+import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.util.ArrayList;
@@ -68,6 +69,10 @@ final class DelayedVotes {
   private record Hinge(BitSet supporters, int lightNodeIndex) {}
 
   private final SimulatedCluster cluster;
+
+  /** Empty before rules version 4. */
+  private final Map<Digest, Long> firstNumbersByOpening = new HashMap<>();
+
   private final Snapshot snapshot;
   private final int[] memberIndexes;
   private final BitSet silentNodes = new BitSet();
@@ -93,8 +98,7 @@ final class DelayedVotes {
       }
     }
     cluster.getNodes().forEach(_ -> answersByNode.add(new HashMap<>()));
-    cluster.addCommitListener(
-        (node, block, _) -> block.openedBatch().ifPresent(batch -> askWebhook(node, batch)));
+    cluster.addCommitListener((node, executed, _) -> askWebhook(node, executed.block()));
   }
 
   static Kind drawKind(SplittableRandom random) {
@@ -117,13 +121,17 @@ final class DelayedVotes {
     return decidedUs < 0 ? OptionalLong.empty() : OptionalLong.of(decidedUs);
   }
 
-  private void askWebhook(SimulatedNode node, Batch batch) {
+  private void askWebhook(SimulatedNode node, Block block) {
     int nodeIndex = node.getIndex();
-    if (silentNodes.get(nodeIndex)) {
+    if (silentNodes.get(nodeIndex) || block.header().batchSize() == 0) {
       return;
     }
+    block
+        .header()
+        .extension()
+        .ifPresent(found -> firstNumbersByOpening.put(block.hash(), found.firstProposalNumber()));
     double requestDelayMs = MEDIAN_MS * Math.exp(SIGMA * cluster.getRandom().nextGaussian());
-    List<SignedProposal> proposals = batch.proposals();
+    List<SignedProposal> proposals = block.listProposals();
     for (int position = 0; position < proposals.size(); position++) {
       SignedProposal signed = proposals.get(position);
       Poll poll = polls.get(signed.id());
@@ -145,7 +153,7 @@ final class DelayedVotes {
           (long) requestDelayMs + extraMs,
           new DeferredChoice(
               signed.id(),
-              batch.openingHash(),
+              block.hash(),
               position,
               signed.proposal().deadlineMs(),
               isNo ? Choice.NO : Choice.YES));
@@ -213,6 +221,24 @@ final class DelayedVotes {
         poll.decidedUs = cluster.getEvents().getTimeUs();
       }
     }
-    node.execute(replica -> replica.castBallots(choices));
+    if (firstNumbersByOpening.isEmpty()) {
+      node.execute(replica -> replica.castBallots(choices));
+      return;
+    }
+    Map<Long, Choice> choicesByNumber = new HashMap<>();
+    choices.forEach(
+        each ->
+            choicesByNumber.put(
+                firstNumbersByOpening.get(each.openingHash()) + each.position(), each.choice()));
+    castChoices(node, RangeChoices.of(choicesByNumber));
+  }
+
+  private void castChoices(SimulatedNode node, RangeChoices choices) {
+    node.execute(
+        replica -> {
+          if (!replica.castChoices(choices)) {
+            cluster.getEvents().schedule(DELIVERY_INTERVAL_MS, () -> castChoices(node, choices));
+          }
+        });
   }
 }

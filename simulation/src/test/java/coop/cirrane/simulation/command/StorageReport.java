@@ -1,10 +1,14 @@
 package coop.cirrane.simulation.command;
 
 import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.range.RangeRecord;
+import coop.cirrane.core.range.VoterAttestation;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.simulation.cluster.SimulatedCluster;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 
@@ -30,21 +34,35 @@ final class StorageReport {
 
   private void countBlock(ExecutedBlock block, Optional<Head> head) {
     int proposalByteCount =
-        block.block().getBody().proposals().stream()
-            .mapToInt(proposal -> proposal.encode().length)
-            .sum();
+        block.block().listProposals().stream().mapToInt(proposal -> proposal.encode().length).sum();
     blockCount++;
-    BlockBody body = block.block().getBody();
+    for (BodyPart part :
+        block.block().hasParts() ? block.block().getParts() : List.<BodyPart>of()) {
+      if (part instanceof BodyPart.Records(List<RangeRecord> records)) {
+        long singleCount =
+            records.stream()
+                .filter(each -> each.attestation() instanceof VoterAttestation.Single)
+                .count();
+        setCount += singleCount;
+        aggregateCount += records.size() - singleCount;
+      }
+    }
+    BlockBody body = block.block().hasParts() ? BlockBody.EMPTY : block.block().getBody();
     setCount += body.ballotSets().size();
     leafCount += body.ballotSets().stream().mapToInt(set -> set.leaves().size()).sum();
     aggregateCount += body.ballots().stream().mapToInt(ballots -> ballots.records().size()).sum();
     decisionCount += block.decisions().size();
-    byteCountWithHeads += ArchivedBlock.create(block, head).encode().length - proposalByteCount;
+    byteCountWithHeads += createArchived(block, head).encode().length - proposalByteCount;
     byteCountWithoutHeads +=
-        ArchivedBlock.create(block, head.filter(_ -> block.block().header().closesEpoch()))
+        createArchived(block, head.filter(_ -> block.block().header().closesEpoch()))
                 .encode()
                 .length
             - proposalByteCount;
+  }
+
+  private static ArchivedBlock createArchived(ExecutedBlock block, Optional<Head> head) {
+    return new ArchivedBlock(
+        block.block(), head, block.entries(), List.of(), block.snapshotChanges());
   }
 
   void stopCounting() {
