@@ -1,29 +1,237 @@
 package coop.cirrane.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import coop.cirrane.consensus.host.ReplicaConfig;
+import coop.cirrane.consensus.protocol.Inputs;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.range.RangeChoices;
+import coop.cirrane.core.range.RangeRecord;
+import coop.cirrane.core.range.VoterAttestation;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A node's own ballots under rules version 4. */
-class CastingTest extends ClusterTest {
+/** Prompt and late ballots, and ballots across boundaries, of nodes that keep running. */
+class CastingTest extends CastingClusterTest {
   @ParameterizedTest(name = "nodeCount={0}")
   @ValueSource(ints = {4, 40})
   void recordsEveryBallotAndThenIdles(int nodeCount) {
-    start(createOptions(1, nodeCount).setRulesVersion(RulesVersion.FOURTH));
+    startCluster(nodeCount);
     SignedProposal proposal = submitProposal();
     assertOutcome(Outcome.PASSED, proposal);
     cluster.runUntilQuiescent(Duration.ofSeconds(5), TIMEOUT);
     for (SimulatedNode node : cluster.getNodes()) {
-      assertEquals(
-          Choice.YES, cluster.getInvariants().getRecordedChoice(node.getId(), proposal.id()));
+      assertEquals(Choice.YES, getRecordedChoice(node, proposal));
       assertEquals(1, node.getProcess().getSignedRecordCount());
     }
+    assertEquals(
+        nodeCount >= ReplicaConfig.DEFAULT.minBallotGroupSize(),
+        streamRecords()
+            .anyMatch(record -> record.attestation() instanceof VoterAttestation.Aggregate));
+  }
+
+  @Test
+  void aBoundaryMakesANodeSignNothing() {
+    startCluster(4);
+    setChoice(Choice.BLANK, 2, 3);
+    List<SignedProposal> proposals = openPages(50, 1, LIFETIME);
+    int signedCount = cluster.getNode(0).getProcess().getSignedRecordCount();
+    endEpoch();
+    advanceSeconds(5);
+    // One record is for the change of weight.
+    assertEquals(signedCount + 1, cluster.getNode(0).getProcess().getSignedRecordCount());
+    castDeferred(cluster.getNode(2), Choice.YES);
+    proposals.forEach(proposal -> assertOutcome(Outcome.PASSED, proposal));
+  }
+
+  @Test
+  void aBallotCountsAfterABoundaryWhileItsNodeIsDown() {
+    startCluster(5);
+    setChoice(Choice.BLANK, 2, 3);
+    SignedProposal proposal = openPages(1, 1, LIFETIME).getFirst();
+    cluster.getNode(0).crash();
+    endEpoch();
+    castDeferred(cluster.getNode(2), Choice.YES);
+    assertOutcome(Outcome.PASSED, proposal);
+  }
+
+  @Test
+  void anUnrecordedRecordCrossesABoundaryWithoutANewSignature() {
+    startCluster(7);
+    SimulatedNode node = cluster.getNode(6);
+    dropRecords(node);
+    List<SignedProposal> proposals = openPages(1, 1, LIFETIME);
+    assertEquals(Choice.BLANK, getRecordedChoice(node, proposals.getFirst()));
+    endEpoch();
+    cluster.getNetwork().heal();
+    assertRecorded(Choice.YES, node, proposals);
+    assertEquals(2, node.getProcess().getSignedRecordCount());
+  }
+
+  @Test
+  void separateLateVotesAreRecordedAfterABoundary() {
+    start(
+        createOptions(1, 7)
+            .setRulesVersion(RulesVersion.FOURTH)
+            .setVotePattern((index, _) -> index == 6 ? Choice.BLANK : Choice.YES));
+    SimulatedNode node = cluster.getNode(6);
+    List<SignedProposal> proposals = openPages(1, 24, Duration.ofSeconds(55));
+    advanceSeconds(11);
+    endEpoch();
+    for (SignedProposal proposal : proposals) {
+      advanceSeconds(1);
+      castChoice(node, proposal, Choice.NO);
+    }
+    assertRecorded(Choice.NO, node, proposals);
+  }
+
+  private void castChoice(SimulatedNode node, SignedProposal proposal, Choice choice) {
+    long number = getDecision(proposal).count().orElseThrow().proposalNumber();
+    cluster.getInvariants().onPolicyChoice(node, proposal, choice);
+    node.execute(
+        replica -> assertTrue(replica.castChoices(RangeChoices.of(Map.of(number, choice)))));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"YES, 21, 100", "NO, 280, 250"})
+  void aBurstOfLateChoicesLosesNone(Choice choice, int pageCount, int pageSize) {
+    startCluster(4);
+    setChoice(Choice.BLANK, 3);
+    List<SignedProposal> proposals = openPages(pageCount, pageSize, LIFETIME);
+    advanceSeconds(11);
+    assertProposalPasses();
+    castDeferred(cluster.getNode(3), choice);
+    assertRecorded(choice, cluster.getNode(3), proposals);
+  }
+
+  @Test
+  void aYesThatMissesItsOutcomeByAMinuteIsRecorded() {
+    startCluster(4);
+    SimulatedNode node = cluster.getNode(3);
+    cluster.getNetwork().partition(List.of(node));
+    List<SignedProposal> proposals = openPages(300, 1, LIFETIME);
+    cluster.getNetwork().heal();
+    assertRecorded(Choice.YES, node, proposals);
+  }
+
+  @Test
+  void aRepeatedLateRecordMakesAnIdleClusterWriteNothing() {
+    startCluster(4);
+    SimulatedNode node = cluster.getNode(3);
+    setChoice(Choice.BLANK, 3);
+    List<SignedProposal> proposals = openPages(1, 1, LIFETIME);
+    castDeferred(node, Choice.NO);
+    assertRecorded(Choice.NO, node, proposals);
+    cluster.runUntilQuiescent(Duration.ofSeconds(3), TIMEOUT);
+    RangeRecord late = streamRecords().toList().getLast();
+    long writeCount = cluster.countDiskWrites();
+    List<String> peerIds = cluster.getNodes(0, 1, 2).stream().map(SimulatedNode::getId).toList();
+    for (int count = 0; count < 30; count++) {
+      node.getProcess()
+          .transmit(peerIds, new Message.Records(0, false, List.of(new SubmittedRecord(late))));
+      node.getProcess().transmit(peerIds, new Message.InputEscalation(0, Inputs.ofRecord(late)));
+      castChoice(node, proposals.getFirst(), Choice.YES);
+      advanceSeconds(1);
+    }
+    assertEquals(writeCount, cluster.countDiskWrites());
+  }
+
+  @Test
+  void signsAgainWhenTheAnchorsPageHasLeftTheState() {
+    startCluster(7);
+    SimulatedNode node = cluster.getNode(6);
+    setChoice(Choice.BLANK, 6);
+    List<SignedProposal> lasting = openPages(8, 1, LIFETIME);
+    openPages(1, 1, Duration.ofSeconds(4));
+    dropRecords(node);
+    castDeferred(node, Choice.NO);
+    advanceSeconds(14);
+    assertProposalPasses();
+    assertEquals(Choice.BLANK, getRecordedChoice(node, lasting.getFirst()));
+    cluster.getNetwork().heal();
+    assertRecorded(Choice.NO, node, lasting);
+  }
+
+  /** No block shows that those deadlines have passed, so the node keeps their records. */
+  @Test
+  void recordsThatNoBlockCanHoldDoNotBlockALateVote() {
+    startCluster(4);
+    SimulatedNode node = cluster.getNode(3);
+    setChoice(Choice.BLANK, 3);
+    List<SignedProposal> lasting = openPages(1, 1, LIFETIME);
+    List<SignedProposal> expired = openPages(1, 40, Duration.ofSeconds(4));
+    advanceSeconds(5);
+    for (SignedProposal proposal : expired) {
+      castChoice(node, proposal, Choice.NO);
+      cluster.advanceTime(Duration.ofMillis(200));
+    }
+    castChoice(node, lasting.getFirst(), Choice.NO);
+    assertRecorded(Choice.NO, node, lasting);
+  }
+
+  /** The counts are the node's signed records, its requests to the signer, and its disk writes. */
+  @Test
+  void aLateBallotCostsNoMoreWorkThanAPromptOne() {
+    long[] promptCounts = countWork(0);
+    for (int delaySeconds : List.of(1, 60, 1_800)) {
+      long[] lateCounts = countWork(delaySeconds);
+      for (int index = 0; index < promptCounts.length; index++) {
+        assertTrue(
+            lateCounts[index] <= promptCounts[index],
+            delaySeconds
+                + " s late: "
+                + Arrays.toString(lateCounts)
+                + ", prompt: "
+                + Arrays.toString(promptCounts));
+      }
+    }
+  }
+
+  /** Node 3 votes on a page every 200 ms, in the order of the openings. */
+  private long[] countWork(int delaySeconds) {
+    choicesByNode.clear();
+    startCluster(4);
+    SimulatedNode node = cluster.getNode(3);
+    Duration lifetime = Duration.ofHours(1);
+    List<SignedProposal> proposals = List.of();
+    if (delaySeconds > 0) {
+      setChoice(Choice.BLANK, 3);
+      proposals = openPages(40, 1, lifetime);
+      advanceSeconds(delaySeconds);
+    }
+    long[] startCounts = readCounters(node);
+    if (delaySeconds == 0) {
+      proposals = openPages(40, 1, lifetime);
+    } else {
+      for (SignedProposal proposal : proposals) {
+        castChoice(node, proposal, Choice.YES);
+        cluster.advanceTime(Duration.ofMillis(200));
+      }
+    }
+    assertRecorded(Choice.YES, node, proposals);
+    long[] counts = readCounters(node);
+    Arrays.setAll(counts, index -> counts[index] - startCounts[index]);
+    return counts;
+  }
+
+  private static long[] readCounters(SimulatedNode node) {
+    return new long[] {
+      node.getProcess().getSignedRecordCount(),
+      node.getProcess().getBallotRequestCount(),
+      node.getDisk().getWriteCount()
+    };
   }
 }

@@ -50,6 +50,18 @@ class RandomScenarioTest {
     assertDoesNotThrow(scenario::run, scenario.describeFaults());
   }
 
+  static LongStream listVersion4Seeds() {
+    return LongStream.range(0, 60);
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("listVersion4Seeds")
+  void mixedFaultsBreakNoInvariantOfRulesVersion4(long seed) {
+    assertDoesNotThrow(
+        () -> new RandomScenario(seed, RulesVersion.FOURTH).run(),
+        "reproduce with: bin/simulate trace --rules-version 4 " + seed);
+  }
+
   static LongStream listClockSeeds() {
     return LongStream.range(0, Long.getLong("cirrane.clockSeedCount", 30));
   }

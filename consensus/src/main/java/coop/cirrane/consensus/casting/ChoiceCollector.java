@@ -171,7 +171,8 @@ final class ChoiceCollector {
   private void onJournalRead(PageChoices scanned, Optional<BallotResult> result) {
     pendingReadCount--;
     CastingEpoch epoch = getEpoch.get();
-    if (!(result.orElse(null) instanceof BallotResult.Choices journaled)) {
+    if (!epoch.context().isOpen()
+        || !(result.orElse(null) instanceof BallotResult.Choices journaled)) {
       addRange(scanned.firstNumber, scanned.firstNumber + scanned.opening.batchSize());
       nextStepMs = epoch.context().getNowMs() + Tuning.MAINTENANCE_INTERVAL_MS;
       return;

@@ -73,7 +73,7 @@ final class OwnChoices {
   void enqueuePage(PageChoices page, PageView view) {
     if (page.hasUnsignedChoice()) {
       TokenBucket bucket = view.isHot() ? TokenBucket.PROMPT : TokenBucket.BACKLOG;
-      getQueue(view.hasOpenProposals() ? bucket : TokenBucket.LATE).add(page);
+      getQueue(page.hasUnsignedChoiceOnOpenProposal(view) ? bucket : TokenBucket.LATE).add(page);
     }
   }
 

@@ -132,6 +132,17 @@ final class PageChoices {
     return IntStream.range(0, words.length).anyMatch(offset -> getUnsignedWord(offset) != 0);
   }
 
+  boolean hasUnsignedChoiceOnOpenProposal(PageView page) {
+    for (int offset = 0; offset < words.length; offset++) {
+      for (long marks = markBallots(getUnsignedWord(offset)); marks != 0; marks &= marks - 1) {
+        if (page.isOpen(getPosition(offset, marks))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   /** Returns whether any of {@code choices} is still unsettled. */
   boolean holdsAnyOf(RangeChoices choices) {
     return IntStream.range(0, words.length)

@@ -45,6 +45,12 @@ final class RecordSigner {
   /** The least mean interval between two records on cold or on decided pages. */
   private static final int BACKGROUND_INTERVAL_MS = 100;
 
+  /** Leaves a margin to the ledger's burst, which a backlog before a deadline needs. */
+  private static final long BACKGROUND_BURST_MS = BallotLimits.BURST_MS * 9 / 10;
+
+  /** What a refusal costs, so that a signer that keeps refusing is asked about 4 times a second. */
+  private static final int REFUSAL_TOKEN_COUNT = 24;
+
   private final OwnChoices choices;
   private final PendingRecords records;
   private final OwnFence fence;
@@ -72,7 +78,11 @@ final class RecordSigner {
       while (!queue.isEmpty() && records.hasCapacity(bucket)) {
         long intervalMs = getIntervalMs(context, bucket);
         long debtMs = Math.max(0, earnedMs[bucket.ordinal()] - context.getNowMs());
-        long waitMs = debtMs - (BURST_COUNT - 1) * intervalMs;
+        long waitMs =
+            debtMs
+                - (bucket == TokenBucket.PROMPT
+                    ? (BURST_COUNT - 1) * intervalMs
+                    : BACKGROUND_BURST_MS);
         if (waitMs > 0) {
           scheduleWakeUp(context, waitMs);
           break;
@@ -85,13 +95,16 @@ final class RecordSigner {
     }
   }
 
-  /** A fifth of the tokens stays unused, since blocks record at uneven times. */
+  /** A fifth of the prompt tokens stays unused, since blocks record at uneven times. */
   private static long getIntervalMs(EpochContext context, TokenBucket bucket) {
-    int tokenIntervalMs =
-        BallotLimits.getTokenIntervalMs(
-            context.epoch.snapshot(), context.selfIndex, TokenBucket.TOKENS_PER_SECOND);
     return Math.max(
-        tokenIntervalMs * 5L / 4, bucket == TokenBucket.PROMPT ? 1 : BACKGROUND_INTERVAL_MS);
+        getTokenIntervalMs(context) * 5 / 4,
+        bucket == TokenBucket.PROMPT ? 1 : BACKGROUND_INTERVAL_MS);
+  }
+
+  private static long getTokenIntervalMs(EpochContext context) {
+    return BallotLimits.getTokenIntervalMs(
+        context.epoch.snapshot(), context.selfIndex, TokenBucket.TOKENS_PER_SECOND);
   }
 
   private void scheduleWakeUp(EpochContext context, long waitMs) {
@@ -153,9 +166,7 @@ final class RecordSigner {
 
   private void takeTokens(EpochContext context, TokenBucket bucket, long tokenCount) {
     long intervalMs =
-        Math.max(
-            getIntervalMs(context, bucket),
-            tokenCount * getIntervalMs(context, TokenBucket.PROMPT));
+        Math.max(getIntervalMs(context, bucket), tokenCount * getTokenIntervalMs(context));
     earnedMs[bucket.ordinal()] =
         Math.max(earnedMs[bucket.ordinal()], context.getNowMs()) + intervalMs;
   }
@@ -199,7 +210,7 @@ final class RecordSigner {
 
   private void onResult(PendingRecord record, Optional<BallotResult> result) {
     CastingEpoch epoch = getEpoch.get();
-    if (!records.containsRecord(record)) {
+    if (!records.containsRecord(record) || !epoch.context().isOpen()) {
       return;
     }
     switch (result.orElse(null)) {
@@ -213,7 +224,7 @@ final class RecordSigner {
       case null -> {}
       default -> {
         record.pages.forEach(fence.chain::provePage);
-        takeTokens(epoch.context(), record.bucket, BURST_COUNT);
+        takeTokens(epoch.context(), record.bucket, REFUSAL_TOKEN_COUNT);
       }
     }
     records.releaseRecord(epoch, record);

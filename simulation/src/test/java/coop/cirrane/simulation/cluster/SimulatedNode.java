@@ -188,6 +188,12 @@ public final class SimulatedNode {
     cluster.getInvariants().onRollback(this);
   }
 
+  /** Ends the process of {@code other}, and continues with its disk under this node's keys. */
+  public void takeOverDisk(SimulatedNode other) {
+    other.crash();
+    disk = other.disk.copy();
+  }
+
   /** Replaces the ledger and the stored blocks with those of an image. The journal survives. */
   public void restoreLedger(SimulatedDisk image) {
     crash();

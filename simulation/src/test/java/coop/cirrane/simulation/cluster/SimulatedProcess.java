@@ -75,6 +75,7 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
   private @Nullable BallotSigner ballotSigner;
 
   private int signedRecordCount;
+  private int ballotRequestCount;
   private boolean isSignerBusy;
   private Predicate<SigningRequest> isRefused = _ -> false;
   private int searchDelayMs;
@@ -353,6 +354,7 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
 
   @Override
   public void signBallot(BallotRequest request, Consumer<BallotResult> onResult) {
+    ballotRequestCount++;
     pendingBallots.add(new PendingBallot(request, onResult));
     startSigner();
   }
@@ -360,6 +362,10 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
   /** Restarts the ballot signer alone, as a separate one can. It forgets its fence and chain. */
   public void restartBallotSigner() {
     ballotSigner = null;
+  }
+
+  public int getBallotRequestCount() {
+    return ballotRequestCount;
   }
 
   public int getSignedRecordCount() {

@@ -111,6 +111,9 @@ final class FaultInjector {
       stepClocks();
     }
     SimulatedNode node = drawNode();
+    if (RandomScenario.hasRecords(cluster) && node.isStarted() && random.nextInt(6) == 0) {
+      node.getProcess().restartBallotSigner();
+    }
     switch (faults.get(random.nextInt(faults.size()))) {
       case LOSSY_LINKS ->
           cluster

@@ -5,6 +5,7 @@ import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.simulation.byzantine.BehaviorKind;
@@ -16,6 +17,7 @@ import coop.cirrane.simulation.cluster.SimulatedNode;
 import coop.cirrane.simulation.cluster.VotePattern;
 import coop.cirrane.simulation.invariant.DelayInvariant;
 import coop.cirrane.simulation.invariant.DurableProofInvariant;
+import coop.cirrane.simulation.invariant.Invariants;
 import coop.cirrane.simulation.invariant.MemoryInvariant;
 import coop.cirrane.simulation.invariant.ReceiptInvariant;
 import coop.cirrane.simulation.invariant.Violation;
@@ -34,6 +36,7 @@ import java.util.function.LongSupplier;
 public final class RandomScenario {
   private static final List<Integer> NODE_COUNTS = List.of(4, 4, 4, 5, 5, 6, 7, 10);
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration BALLOT_TIMEOUT = Duration.ofSeconds(45);
   private static final Duration IDLE_TIME = Duration.ofSeconds(6);
 
   /** The real storage takes as long as a whole run. */
@@ -78,8 +81,16 @@ public final class RandomScenario {
 
   /** Draws a cluster of 4 to 10 nodes, whose faulty nodes have any behavior. */
   public RandomScenario(long seed) {
+    this(seed, RulesVersion.LATEST);
+  }
+
+  /** Like {@link #RandomScenario(long)}, with a genesis of {@code rulesVersion}. */
+  public RandomScenario(long seed, int rulesVersion) {
     this(seed, NODE_COUNTS.get(Math.floorMod(seed, NODE_COUNTS.size())), listKinds(seed), true);
-    if (Math.floorMod(seed, UPGRADE_PERIOD) == UPGRADE_PERIOD - 1 && !isTimely) {
+    setRulesVersion(rulesVersion);
+    if (Math.floorMod(seed, UPGRADE_PERIOD) == UPGRADE_PERIOD - 1
+        && !isTimely
+        && rulesVersion == RulesVersion.LATEST) {
       startAtVersion1();
     }
   }
@@ -246,6 +257,9 @@ public final class RandomScenario {
     } else {
       DurableProofInvariant proofs = cluster.getInvariants().startProofChecks();
       injectFaults(cluster, client);
+      if (hasRecords(cluster)) {
+        checkBallotsAreRecorded(cluster, client);
+      }
       checkLiveness(cluster, client);
       proofs.waitForProofs();
       Violation.check(
@@ -259,11 +273,39 @@ public final class RandomScenario {
     return cluster;
   }
 
+  static boolean hasRecords(SimulatedCluster cluster) {
+    return cluster.getInvariants().getEpoch().rulesVersion() >= RulesVersion.FOURTH;
+  }
+
+  /** Once every policy has a choice, each node gets a ballot recorded on each live proposal. */
+  private static void checkBallotsAreRecorded(SimulatedCluster cluster, SimulatedClient client) {
+    Invariants invariants = cluster.getInvariants();
+    cluster.runUntil(
+        "every active node has a ballot on every proposal before its deadline",
+        BALLOT_TIMEOUT,
+        () -> {
+          cluster.getNodes().forEach(SimulatedNode::reevaluateBallots);
+          return client.getProposals().stream()
+              .filter(
+                  signed ->
+                      invariants.isOpened(signed.id())
+                          && signed.proposal().deadlineMs() >= cluster.getWallTimeMs())
+              .allMatch(
+                  signed ->
+                      cluster.getActiveNodes().stream()
+                          .allMatch(
+                              node ->
+                                  invariants.getRecordedChoice(node.getId(), signed.id())
+                                      != Choice.BLANK));
+        });
+  }
+
   private void checkResources(SimulatedCluster cluster) {
     List<SimulatedNode> nodes = cluster.getActiveNodes();
     SimulatedNode node = nodes.get(random.nextInt(nodes.size()));
     MemoryInvariant.checkNode(node);
-    if (checksReceipts) {
+    // The real storage does not hold blocks of rules version 4 yet.
+    if (checksReceipts && !hasRecords(cluster)) {
       ReceiptInvariant.checkReceipts(cluster, node);
     }
   }
