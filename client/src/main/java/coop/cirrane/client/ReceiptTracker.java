@@ -393,6 +393,9 @@ final class ReceiptTracker implements StreamPool.Listener {
               + Backoff.computeDelayNs(
                   INITIAL_RETRY_DELAY_NS, MAX_RETRY_DELAY_NS, pending.retryCount);
     }
+    if (isOverloaded) {
+      budget.recordOverload();
+    }
     pending.isExcessLoad = isOverloaded && budget.hasRecentReceipts();
     pending.retryCount++;
     if (!isOverloaded || pending.retryCount % RETRIES_PER_NODE == 0) {

@@ -56,10 +56,12 @@ final class ResendBudget {
   private double leastLatencyNs = MAX_LATENCY_SAMPLE_NS;
   private long timeNs;
   private long lastFailoverNs;
+  private long lastOverloadNs;
 
   ResendBudget(long nowNs) {
     timeNs = nowNs;
     lastFailoverNs = nowNs - FAILOVER_RECOVERY_NS;
+    lastOverloadNs = nowNs;
   }
 
   /** Adds a small income, so that a client without traffic still makes progress. */
@@ -106,13 +108,21 @@ final class ResendBudget {
     return recentReceiptCount >= 0.1;
   }
 
+  /** Records that a node has refused any proposal as overloaded. */
+  void recordOverload() {
+    lastOverloadNs = timeNs;
+  }
+
   /**
    * A retry that succeeds pays for two more.
    *
-   * @param isExcessLoad whether a working cluster refused it; then only a prompt receipt counts
+   * @param isExcessLoad whether a working cluster refused it; then a slow receipt counts only after
+   *     the refusals have ended, since it can also be due to slow votes
    */
   void recordRetriedReceipt(long latencyNs, boolean isExcessLoad) {
-    if (!isExcessLoad || latencyNs <= 1.5 * leastLatencyNs + PROMPT_MARGIN_NS) {
+    boolean isOverloaded =
+        isExcessLoad && timeNs - lastOverloadNs < RETRY_WINDOW_SECONDS * NS_PER_SECOND;
+    if (!isOverloaded || latencyNs <= 1.5 * leastLatencyNs + PROMPT_MARGIN_NS) {
       recentRetryCount -= 2;
     }
   }

@@ -97,6 +97,11 @@ class ResendBudgetTest {
 
   /** Offers 100 proposals per second for 5 s, and returns how many of 4,000 retries it sent. */
   private int drainBacklog(int latencyMs, boolean isExcessLoad) {
+    return drainBacklog(latencyMs, isExcessLoad, Integer.MAX_VALUE);
+  }
+
+  /** Nodes refuse other proposals as overloaded during the first {@code overloadMs}. */
+  private int drainBacklog(int latencyMs, boolean isExcessLoad, int overloadMs) {
     budget.recordReceipt(200_000_000L, false, true);
     long latencyNs = latencyMs * 1_000_000L;
     int[] retryCounts = new int[500];
@@ -106,6 +111,9 @@ class ResendBudgetTest {
       budget.advanceTime(nowNs);
       budget.recordProposal();
       budget.recordReceipt(latencyNs, false, true);
+      if (isExcessLoad && 10 * step < overloadMs) {
+        budget.recordOverload();
+      }
       int sendStep = step - latencyMs / 10;
       for (int count = 0; sendStep >= 0 && count < retryCounts[sendStep]; count++) {
         budget.recordRetriedReceipt(latencyNs, isExcessLoad);
@@ -133,6 +141,13 @@ class ResendBudgetTest {
   @Test
   void aBacklogBesideASteadyLoadStaysWithinItsBudgetIfReceiptsAreSlow() {
     assertTrue(drainBacklog(900, true) < 150);
+  }
+
+  /** Under delayed votes nearly no receipt is prompt, however idle the cluster is. */
+  @Test
+  void aBacklogWithSlowReceiptsDrainsOnceTheRefusalsHaveEnded() {
+    int sentCount = drainBacklog(500, true, 100);
+    assertTrue(sentCount > 1_000, "retries: " + sentCount);
   }
 
   @Test
