@@ -17,8 +17,12 @@ import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Nodes 1 to 4 of 7 have voted yes on a 14-day proposal, which needs one more. Node 6 is faulty.
@@ -84,6 +88,31 @@ class WipedVoterTest extends ClusterTest {
     advanceSeconds(5);
     absentNode.start();
     assertOutcome(Outcome.PASSED, proposal);
+  }
+
+  /** The wiped node learns its recorded yes from the tally, which the boundary empties. */
+  @ParameterizedTest(name = "missesBoundary={0}")
+  @ValueSource(booleans = {false, true})
+  @Tag("known-issue")
+  void knownIssueAWipedNodeThatIsDownAtABoundaryForgetsItsRecordedVote(boolean missesBoundary) {
+    openProposal(RulesVersion.THIRD);
+    wipeNode(1);
+    if (missesBoundary) {
+      cluster.getNode(1).crash();
+    }
+    client.submitWeightChange(cluster.getNode(5), 9, LIFETIME);
+    runUntilEpoch(1);
+    if (missesBoundary) {
+      cluster.getNode(1).start();
+    }
+    cluster.runUntilReady(TIMEOUT);
+    choices[0] = Choice.YES;
+    cluster.getNode(0).reevaluateBallots();
+    advanceSeconds(60);
+    assertEquals(
+        missesBoundary ? Optional.empty() : Optional.of(Outcome.PASSED),
+        client.findOutcome(proposal),
+        "once this bug is fixed, expect that it passes in both cases");
   }
 
   private void exhaustEpochRequests() {
