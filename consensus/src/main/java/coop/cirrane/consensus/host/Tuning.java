@@ -93,7 +93,7 @@ public final class Tuning {
   public static final int MAX_BLOCK_PROPOSAL_COUNT = 1_280;
 
   /**
-   * One member's share of a block, unless the others have more than twice as many. From 20 members
+   * One member's share of a block, unless the others have more than twice as many. From 40 members
    * on it is half of this: at 600 nodes, three times the busiest member's peak rate.
    */
   public static final int MEMBER_PROPOSALS_PER_BLOCK = 128;

@@ -112,7 +112,7 @@ public final class ProposalPool {
     window = new OpeningWindow(tree, getBatchIntervalMs);
     minMemberShare =
         Math.clamp(
-            Tuning.MAX_BLOCK_PROPOSAL_COUNT / context.epoch.snapshot().members().size(),
+            2 * Tuning.MAX_BLOCK_PROPOSAL_COUNT / context.epoch.snapshot().members().size(),
             Tuning.MEMBER_PROPOSALS_PER_BLOCK / 2,
             Tuning.MEMBER_PROPOSALS_PER_BLOCK);
     this.context = context;
