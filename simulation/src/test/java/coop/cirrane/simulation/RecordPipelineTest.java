@@ -11,7 +11,10 @@ import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.PartId;
 import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.block.BodyPart;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -250,6 +253,26 @@ class RecordPipelineTest extends ClusterTest {
     }
     long blockCount = getCommittedHeight() - height;
     assertTrue(blockCount >= 15 && blockCount <= 16 + 3 + 3, blockCount + " blocks");
+  }
+
+  @Test
+  void aBallotSetOfAnEarlierRulesVersionIsNeitherForwardedNorSearchedFor() {
+    startAtVersion4(createOptions(1, 4).setBehavior(0, SCRIPTED));
+    assertProposalPasses();
+    cluster.runUntilQuiescent(Duration.ofSeconds(5), TIMEOUT);
+    Adversary adversary = new Adversary(cluster.getNode(0).getProcess());
+    Message.Ballots ballots =
+        adversary.signSheet(
+            getEpoch().id(), new Sheet(Digest.ZERO, ChoiceVector.create(1, _ -> Choice.YES)));
+    filterMessages((_, _, _) -> true);
+    adversary.process().transmit(adversary.getPeerIds(), ballots);
+    adversary
+        .process()
+        .transmit(
+            adversary.getPeerIds(),
+            new Message.Claims(0, List.of(), List.of(ballots.sets().getFirst().set())));
+    advanceSeconds(20);
+    assertEquals(3, messageCounts.count(Message.Claims.class));
   }
 
   @Test

@@ -242,6 +242,9 @@ public final class ClaimExchange {
 
   /** Compares sets on their way to a block, whichever message carried them. */
   public void onSets(int senderIndex, List<SharedSet> sets) {
+    if (!hasBallotSets()) {
+      return;
+    }
     long nowMs = context.getNowMs();
     logArrival(senderIndex, new Message.Ballots(context.getEpochNumber(), false, sets));
     for (SharedSet shared : sets) {
@@ -260,7 +263,12 @@ public final class ClaimExchange {
   }
 
   private boolean provesChangedChoices() {
-    return context.epoch.rulesVersion() >= RulesVersion.THIRD;
+    return context.epoch.rulesVersion() == RulesVersion.THIRD;
+  }
+
+  /** From rules version 4 on a set is no ballot, and must start no search of the chain. */
+  private boolean hasBallotSets() {
+    return context.epoch.rulesVersion() < RulesVersion.FOURTH;
   }
 
   Stream<ChoiceSearches.Search> streamDueSearches(long headHeight) {
@@ -403,10 +411,11 @@ public final class ClaimExchange {
   }
 
   public void onClaims(int senderIndex, Message.Claims claims) {
-    if (!claims.sets().isEmpty()) {
-      logArrival(senderIndex, new Message.Claims(claims.epoch(), List.of(), claims.sets()));
+    List<BallotSet> sets = hasBallotSets() ? claims.sets() : List.of();
+    if (!sets.isEmpty()) {
+      logArrival(senderIndex, new Message.Claims(claims.epoch(), List.of(), sets));
     }
-    for (BallotSet set : claims.sets()) {
+    for (BallotSet set : sets) {
       ballotClaims.addBallots(
           new SharedSet(set),
           senderIndex,
