@@ -9,9 +9,12 @@ import coop.cirrane.cli.Output;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.node.policy.ManualVoting.Result;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -105,18 +108,43 @@ final class VoteResults {
           "votes on %d proposals are stored, but in no final block yet; repeat the command"
               .formatted(pendingCount));
     }
+    describeUnstoredVotes().ifPresent(problems::add);
     return problems;
+  }
+
+  private Optional<String> describeUnstoredVotes() {
+    Set<String> storedIds = listStoredIds();
+    List<NodeVote> votes =
+        streamVotes().filter(vote -> !storedIds.contains(vote.proposalId)).toList();
+    if (votes.isEmpty()) {
+      return Optional.empty();
+    }
+    Map<String, Boolean> isRecordedById = new HashMap<>();
+    votes.forEach(
+        vote ->
+            isRecordedById.merge(
+                vote.proposalId, choice.equals(vote.recordedChoice), Boolean::logicalAnd));
+    return Optional.of(
+        "no node stored a vote on %d proposals: %s; the ledger already holds %s of every given node on %d of them"
+            .formatted(
+                isRecordedById.size(),
+                votes.stream().map(NodeVote::result).distinct().toList(),
+                choice,
+                Collections.frequency(isRecordedById.values(), true)));
+  }
+
+  private Set<String> listStoredIds() {
+    return streamVotes()
+        .filter(NodeVote::isStored)
+        .map(NodeVote::proposalId)
+        .collect(Collectors.toSet());
   }
 
   int getExitCode() {
     if (streamVotes().anyMatch(vote -> vote.hasResult(Result.UNAVAILABLE))) {
       return ExitCode.UNAVAILABLE;
     }
-    Set<String> storedIds =
-        streamVotes()
-            .filter(NodeVote::isStored)
-            .map(NodeVote::proposalId)
-            .collect(Collectors.toSet());
+    Set<String> storedIds = listStoredIds();
     for (NodeVote vote : votesByKey.values()) {
       boolean isAdmitted =
           vote.isStored()

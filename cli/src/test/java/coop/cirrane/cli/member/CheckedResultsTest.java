@@ -142,6 +142,19 @@ class CheckedResultsTest {
     assertEquals(List.of("yes", choice), report.findValuesAsText("recorded_choice"));
   }
 
+  @Test
+  void aVoteThatNoNodeStoresNamesTheCause() {
+    CommandResult result = castVote("yes", openProposal("by-rule"), 1);
+    result.assertExitCode(1);
+
+    assertTrue(
+        result
+            .stderr()
+            .contains(
+                "no node stored a vote on 1 proposals: [not_awaiting]; the ledger already holds yes of every given node on 1 of them"),
+        result.stderr());
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
