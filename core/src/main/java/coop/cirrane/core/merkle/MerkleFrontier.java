@@ -29,12 +29,55 @@ public record MerkleFrontier(long size, List<Digest> peaks) {
   }
 
   public MerkleFrontier append(Digest leafHash) {
-    List<Digest> nextPeaks = new ArrayList<>(peaks);
-    Digest hash = leafHash;
-    for (long bits = size; (bits & 1) == 1; bits >>>= 1) {
-      hash = MerkleHashes.hashChildren(nextPeaks.removeLast(), hash);
+    Builder builder = new Builder(this);
+    builder.appendLeaf(leafHash, (_, _, _) -> {});
+    return builder.build();
+  }
+
+  /** Visits the peaks, largest first. */
+  public void visitPeaks(SubtreeVisitor visitor) {
+    long remaining = size;
+    for (Digest peak : peaks) {
+      int level = Long.SIZE - 1 - Long.numberOfLeadingZeros(remaining);
+      visitor.visitSubtree(level, (size >>> level) - 1, peak);
+      remaining -= 1L << level;
     }
-    nextPeaks.add(hash);
-    return new MerkleFrontier(size + 1, nextPeaks);
+  }
+
+  /** Receives a complete subtree of {@code 1 << level} leaves. */
+  @FunctionalInterface
+  public interface SubtreeVisitor {
+    void visitSubtree(int level, long index, Digest hash);
+  }
+
+  /** Appends many leaves without a copy of the peaks for each. */
+  public static final class Builder {
+    private final List<Digest> peaks;
+    private long size;
+
+    public Builder(MerkleFrontier base) {
+      peaks = new ArrayList<>(base.peaks);
+      size = base.size;
+    }
+
+    public long size() {
+      return size;
+    }
+
+    /** Passes the subtrees that the leaf completes to {@code visitor}, from the leaf upward. */
+    public void appendLeaf(Digest leafHash, SubtreeVisitor visitor) {
+      Digest hash = leafHash;
+      visitor.visitSubtree(0, size, hash);
+      for (int level = 0; (size >>> level & 1) == 1; level++) {
+        hash = MerkleHashes.hashChildren(peaks.removeLast(), hash);
+        visitor.visitSubtree(level + 1, size >>> (level + 1), hash);
+      }
+      peaks.add(hash);
+      size++;
+    }
+
+    public MerkleFrontier build() {
+      return new MerkleFrontier(size, peaks);
+    }
   }
 }

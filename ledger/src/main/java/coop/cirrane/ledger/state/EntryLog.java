@@ -5,8 +5,8 @@ import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.merkle.MerkleFrontier;
 import coop.cirrane.core.merkle.MerkleHashes;
-import coop.cirrane.core.merkle.MerkleNodeSource;
 import coop.cirrane.ledger.table.MerkleNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,19 +27,22 @@ public record EntryLog(long size, Digest lastHash, List<Digest> peaks) implement
     writer.writeLong(size).write(lastHash).writeList(peaks);
   }
 
+  private MerkleFrontier toFrontier() {
+    return new MerkleFrontier(size, peaks);
+  }
+
   public Digest computeRoot() {
-    MerkleNodeSource source = (level, _) -> peaks.get(Long.bitCount(size >>> (level + 1)));
-    return source.computeRoot(size);
+    return toFrontier().computeRoot();
   }
 
   public List<MerkleNode> getFrontier() {
     List<MerkleNode> frontier = new ArrayList<>();
-    for (int level = Long.SIZE - 1; level >= 0; level--) {
-      if ((size >>> level & 1) == 1) {
-        frontier.add(new MerkleNode(level, (size >>> level) - 1, peaks.get(frontier.size())));
-      }
-    }
+    toFrontier().visitPeaks(createCollector(frontier));
     return frontier;
+  }
+
+  private static MerkleFrontier.SubtreeVisitor createCollector(List<MerkleNode> nodes) {
+    return (level, index, hash) -> nodes.add(new MerkleNode(level, index, hash));
   }
 
   /** Appends the entries of one block. */
@@ -48,25 +51,24 @@ public record EntryLog(long size, Digest lastHash, List<Digest> peaks) implement
     public final List<MerkleNode> nodes = new ArrayList<>();
     private final long epoch;
     private final long timestampMs;
-    private final List<Digest> peaks;
+    private final MerkleFrontier.Builder frontier;
+    private final MerkleFrontier.SubtreeVisitor collector = createCollector(nodes);
     private final ByteWriter leafWriter = new ByteWriter();
-    private long size;
     private Digest lastHash;
 
     public Appender(EntryLog log, long epoch, long timestampMs) {
       this.epoch = epoch;
       this.timestampMs = timestampMs;
-      peaks = new ArrayList<>(log.peaks);
-      size = log.size;
+      frontier = new MerkleFrontier.Builder(log.toFrontier());
       lastHash = log.lastHash;
     }
 
     public long getNextIndex() {
-      return size;
+      return frontier.size();
     }
 
     public Entry appendEntry(Entry.Content content) {
-      Entry entry = new Entry(size, lastHash, epoch, timestampMs, content);
+      Entry entry = new Entry(frontier.size(), lastHash, epoch, timestampMs, content);
       entries.add(entry);
       appendLeaf(entry);
       return entry;
@@ -75,20 +77,12 @@ public record EntryLog(long size, Digest lastHash, List<Digest> peaks) implement
     /** Appends any leaf, for a log of other things than entries. */
     public void appendLeaf(Encodable leaf) {
       lastHash = MerkleHashes.hashLeaf(leaf, leafWriter);
-      Digest hash = lastHash;
-      int level = 0;
-      nodes.add(new MerkleNode(level, size, hash));
-      while ((size >>> level & 1) == 1) {
-        hash = MerkleHashes.hashChildren(peaks.removeLast(), hash);
-        level++;
-        nodes.add(new MerkleNode(level, size >>> level, hash));
-      }
-      peaks.add(hash);
-      size++;
+      frontier.appendLeaf(lastHash, collector);
     }
 
     public EntryLog toLog() {
-      return new EntryLog(size, lastHash, List.copyOf(peaks));
+      MerkleFrontier built = frontier.build();
+      return new EntryLog(built.size(), lastHash, built.peaks());
     }
   }
 }
