@@ -52,6 +52,11 @@ public final class ChoiceWords {
     return NUMBERS_PER_WORD * wordIndex + Long.numberOfTrailingZeros(marks) / 2;
   }
 
+  /** Returns the highest marked number. Requires {@code marks != 0}. */
+  public static long getLastNumber(long wordIndex, long marks) {
+    return getFirstNumber(wordIndex, Long.highestOneBit(marks));
+  }
+
   private static int getShift(long number) {
     return 2 * ((int) number & (NUMBERS_PER_WORD - 1));
   }

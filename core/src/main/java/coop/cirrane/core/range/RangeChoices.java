@@ -140,8 +140,7 @@ public final class RangeChoices implements Encodable {
 
   public long lastNumber() {
     int last = words.length - 1;
-    return ChoiceWords.getFirstNumber(
-        getWordIndex(last), Long.highestOneBit(markBallots(words[last])));
+    return ChoiceWords.getLastNumber(getWordIndex(last), markBallots(words[last]));
   }
 
   public int countBallots() {
@@ -158,6 +157,17 @@ public final class RangeChoices implements Encodable {
       long marks = ChoiceWords.markConflicts(words[index], other.findWord(getWordIndex(index)));
       if (marks != 0) {
         return OptionalLong.of(ChoiceWords.getFirstNumber(getWordIndex(index), marks));
+      }
+    }
+    return OptionalLong.empty();
+  }
+
+  /** Like {@link #findConflict}, but returns the highest number. */
+  public OptionalLong findLastConflict(RangeChoices other) {
+    for (int index = words.length - 1; index >= 0; index--) {
+      long marks = ChoiceWords.markConflicts(words[index], other.findWord(getWordIndex(index)));
+      if (marks != 0) {
+        return OptionalLong.of(ChoiceWords.getLastNumber(getWordIndex(index), marks));
       }
     }
     return OptionalLong.empty();

@@ -15,7 +15,6 @@ import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.state.Overlay;
 import coop.cirrane.ledger.table.EngineKeys;
 import coop.cirrane.ledger.table.StateKeys;
-import coop.cirrane.ledger.voter.VoterEdits;
 import coop.cirrane.ledger.voter.Voters;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -61,6 +60,10 @@ final class EvidenceLog {
     }
   }
 
+  /**
+   * The highest number on which two records differ. An offender could keep the lowest the same
+   * forever, and so make every later conflict a repeat.
+   */
   private record Ballot(int voterNumber, long proposalNumber) {}
 
   private final EngineState parent;
@@ -178,7 +181,7 @@ final class EvidenceLog {
       Optional<Excuse> excuse = Optional.empty();
       if (nodeIndex < 0) {
         excuse = Excuse.ofRetiredKey(0);
-      } else if (!VoterEdits.hasSameKeys(node, snapshot.getNode(nodeIndex))) {
+      } else if (!node.hasSigningKeysOf(snapshot.getNode(nodeIndex))) {
         excuse = Excuse.ofRetiredKey(parent.voters().getVoter(nodeIndex).keyHeight());
       }
       findings.add(
@@ -198,7 +201,13 @@ final class EvidenceLog {
       return Optional.empty();
     }
     Optional<Excuse> excuse = isPresent ? findExcuse(pair) : Excuse.ofRetiredKey(0);
-    return Optional.of(createFinding(named, pair.offenderIndex(), pair.proposalNumber(), excuse));
+    long number =
+        pair.first()
+            .record()
+            .choices()
+            .findLastConflict(pair.second().record().choices())
+            .orElseThrow();
+    return Optional.of(createFinding(named, pair.offenderIndex(), number, excuse));
   }
 
   /** An earlier voter can have had the same keys, and has signed only below the key height. */
@@ -226,7 +235,7 @@ final class EvidenceLog {
     Snapshot earlier = getSnapshot(epoch);
     int earlierIndex = earlier.indexOfVoter(snapshot.getVoterNumber(nodeIndex));
     return earlierIndex >= 0
-        && VoterEdits.hasSameKeys(earlier.getNode(earlierIndex), snapshot.getNode(nodeIndex));
+        && earlier.getNode(earlierIndex).hasSigningKeysOf(snapshot.getNode(nodeIndex));
   }
 
   private Snapshot getSnapshot(long epoch) {

@@ -1,5 +1,6 @@
 package coop.cirrane.ledger.engine;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.ledger.DecidedProposal;
@@ -24,7 +25,10 @@ import java.util.TreeSet;
  */
 final class OpenNumberIndex {
   /** Bounds what one commit indexes. Only an upgrade or a checkpoint leaves a longer backlog. */
-  private static final int MAX_PAGES_PER_COMMIT = 4;
+  private static final int MAX_POSITIONS_PER_COMMIT = 16_384;
+
+  /** What loading a page costs, in positions. */
+  private static final int POSITIONS_PER_PAGE = 16;
 
   private static final byte[] CURSOR_KEY = EngineKeys.OPEN_NUMBER.createKey();
 
@@ -85,7 +89,11 @@ final class OpenNumberIndex {
       }
     }
     long previousEndNumber = endNumber;
-    for (PageView page : state.listOpenPages(endNumber, MAX_PAGES_PER_COMMIT)) {
+    for (int positionCount = 0; positionCount < MAX_POSITIONS_PER_COMMIT; ) {
+      PageView page = Iterables.getFirst(state.listOpenPages(endNumber, 1), null);
+      if (page == null) {
+        break;
+      }
       if (state.height() - page.batch().openingHeader().height()
               < context.limits.unindexedBlockCount()
           && state.nextNumber() - page.layout().lastNumber()
@@ -94,6 +102,7 @@ final class OpenNumberIndex {
         break;
       }
       addRows(changes, page);
+      positionCount += POSITIONS_PER_PAGE + page.layout().size();
       endNumber = page.layout().lastNumber() + 1;
     }
     if (endNumber != previousEndNumber) {

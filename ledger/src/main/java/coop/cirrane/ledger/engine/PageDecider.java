@@ -5,6 +5,8 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.DecidedProposal;
@@ -36,6 +38,15 @@ final class PageDecider {
 
   /** Reading a position of a cold page's terms, or of its opening block. */
   private static final int COLD_POSITIONS_PER_WORK = 4;
+
+  /** A change can miss every cache of a large map. See journal/version-4-review.md. */
+  private static final int CHANGE_WORK = 3;
+
+  /** A passed governance proposal rebuilds the snapshot, with each of its nodes and members. */
+  private static final int SNAPSHOT_ITEMS_PER_WORK = 4;
+
+  /** After this time, reading one proposal of a page can take reading its whole opening block. */
+  private static final long CACHED_PROPOSAL_AGE_MS = 30_000;
 
   /** A change with an effective time rewrites its key's whole schedule. */
   private static final int SCHEDULED_CHANGE_WORK = 4;
@@ -158,6 +169,8 @@ final class PageDecider {
     long epochStartMs = cursors.getEpochStartMs();
     List<Verdict> verdicts = new ArrayList<>();
     BitSet decided = new BitSet();
+    boolean hasProposalsInMemory =
+        timestampMs - page.batch().openingHeader().timestampMs() <= CACHED_PROPOSAL_AGE_MS;
     int position = open.nextSetBit(0);
     for (;
         position >= 0 && (verdicts.isEmpty() || budget.hasWorkLeft());
@@ -182,6 +195,10 @@ final class PageDecider {
         SignedProposal passed =
             outcome == Outcome.PASSED ? page.batch().getProposal(position) : null;
         budget.charge(passed == null ? 1 : getWork(passed, page.batch().getTerms(), position));
+        if (passed != null && !hasProposalsInMemory) {
+          budget.charge(page.batch().getTerms().getOffset(layout.size()) / BYTES_PER_WORK);
+          hasProposalsInMemory = true;
+        }
         verdicts.add(new Verdict(position, outcome, count, passed));
         count.decided.set(position);
         decided.set(position);
@@ -229,10 +246,15 @@ final class PageDecider {
         epochNumber, _ -> new Thresholds(overlay.getEpoch(epochNumber)));
   }
 
-  private static int getWork(SignedProposal signed, BatchTerms terms, int position) {
+  private int getWork(SignedProposal signed, BatchTerms terms, int position) {
     Proposal proposal = signed.proposal();
-    return 1
-        + terms.getExtraWork(position)
+    Snapshot snapshot = epoch.snapshot();
+    int rebuiltItemCount =
+        ProposalType.hasGovernance(terms.getCategory(position).types(), epoch.rulesVersion())
+            ? snapshot.nodeCount() + snapshot.members().size()
+            : 0;
+    return CHANGE_WORK * (1 + terms.getExtraWork(position))
+        + rebuiltItemCount / SNAPSHOT_ITEMS_PER_WORK
         + proposal.byteCount() / BYTES_PER_WORK
         + (proposal.effectiveMs().isPresent() ? SCHEDULED_CHANGE_WORK * proposal.changeCount() : 0);
   }

@@ -194,9 +194,9 @@ final class ResolvedRecord {
     return gain;
   }
 
-  /** Returns the first number at which the record contradicts the signer's tally, or -1. */
+  /** Returns the highest number at which the record contradicts the signer's tally, or -1. */
   long findContradiction(int nodeIndex) {
-    for (Slice slice : slices) {
+    for (Slice slice : slices.reversed()) {
       long number =
           slice.page.findContradiction(nodeIndex, choices, slice.fromIndex, slice.toIndex);
       if (number >= 0) {
@@ -208,7 +208,7 @@ final class ResolvedRecord {
 
   /** See {@link PageEditor#findRetiredConflict}. */
   long findRetiredConflict(int nodeIndex) {
-    for (Slice slice : slices) {
+    for (Slice slice : slices.reversed()) {
       long number =
           slice.page.findRetiredConflict(nodeIndex, choices, slice.fromIndex, slice.toIndex);
       if (number >= 0) {

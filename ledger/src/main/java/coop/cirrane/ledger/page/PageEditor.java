@@ -165,24 +165,24 @@ public final class PageEditor implements PageView {
     return gain;
   }
 
-  /** Returns the first number at which the words contradict a counted ballot, or -1. */
+  /** Returns the highest number at which the words contradict a counted ballot, or -1. */
   public long findContradiction(int nodeIndex, RangeChoices choices, int fromIndex, int toIndex) {
-    for (int index = fromIndex; index < toIndex; index++) {
+    for (int index = toIndex - 1; index >= fromIndex; index--) {
       int word = (int) (choices.getWordIndex(index) - firstWordIndex);
       long marks =
           markConflicts(choices.getWord(index), getTally().getWord(nodeIndex, word))
               & getUnexpiredMarks()[word];
       if (marks != 0) {
-        return ChoiceWords.getFirstNumber(firstWordIndex + word, marks);
+        return ChoiceWords.getLastNumber(firstWordIndex + word, marks);
       }
     }
     return -1;
   }
 
-  /** Returns the first number at which a new ballot differs from one of a retired key, or -1. */
+  /** Returns the highest number at which a new ballot differs from a retired key's, or -1. */
   public long findRetiredConflict(int nodeIndex, RangeChoices choices, int fromIndex, int toIndex) {
     long[] retired = getTally().findRetiredRow(nodeIndex);
-    for (int index = fromIndex; retired != null && index < toIndex; index++) {
+    for (int index = toIndex - 1; retired != null && index >= fromIndex; index--) {
       int word = (int) (choices.getWordIndex(index) - firstWordIndex);
       long added =
           selectNew(
@@ -191,7 +191,7 @@ public final class PageEditor implements PageView {
               getTally().getWord(nodeIndex, word));
       long marks = markConflicts(added, retired[word]);
       if (marks != 0) {
-        return ChoiceWords.getFirstNumber(firstWordIndex + word, marks);
+        return ChoiceWords.getLastNumber(firstWordIndex + word, marks);
       }
     }
     return -1;

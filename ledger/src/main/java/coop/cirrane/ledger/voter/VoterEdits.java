@@ -1,7 +1,6 @@
 package coop.cirrane.ledger.voter;
 
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.range.Fence;
 import coop.cirrane.ledger.page.KeyChanges;
@@ -77,7 +76,8 @@ public final class VoterEdits {
       int previousIndex = previous.indexOfVoter(next.getVoterNumber(index));
       Voter voter = previousIndex < 0 ? Voter.INITIAL : previousVoters[previousIndex];
       voters[index] = voter;
-      if (previousIndex < 0 || !hasSameKeys(previous.getNode(previousIndex), next.getNode(index))) {
+      if (previousIndex < 0
+          || !previous.getNode(previousIndex).hasSigningKeysOf(next.getNode(index))) {
         putFence(
             overlay,
             index,
@@ -90,10 +90,6 @@ public final class VoterEdits {
     if (!changedVoters.isEmpty()) {
       new KeyChanges(timestampMs, changedVoters).writeRow(overlay, next.epoch());
     }
-  }
-
-  public static boolean hasSameKeys(NodeInfo node, NodeInfo other) {
-    return node.ed25519Key().equals(other.ed25519Key()) && node.blsKey().equals(other.blsKey());
   }
 
   private void putFence(Overlay overlay, int nodeIndex, Voter voter) {

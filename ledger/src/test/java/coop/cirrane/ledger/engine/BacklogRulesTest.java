@@ -35,7 +35,7 @@ class BacklogRulesTest {
 
   private final EngineChain chain = EngineChain.createFenced(20, 20, 20, 20, 20);
 
-  /** Opens a page whose decisions take the main queue four blocks. */
+  /** Opens a page whose decisions take the main queue ten blocks. */
   private long openAtomicProposals(long deadlineIntervalMs) {
     SignedProposal[] proposals = new SignedProposal[ATOMIC_COUNT];
     Arrays.setAll(

@@ -132,6 +132,27 @@ class OffenseRulesTest {
     assertEquals(1, outcome.ballotCount());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEnteredContradictionHidesNoneOnALaterProposal(boolean isRecorded) {
+    chain.commitRecords(sign("y").record(), sign("n").record());
+    endEpoch();
+    long later = chain.openProposals(chain.createPlainProposal(60_000));
+    String gap = "-".repeat((int) (later - number - 1));
+    EpochRecord first = sign("y" + gap + "y");
+    EpochRecord second = sign("n" + gap + "n");
+
+    assertOffense(
+        isRecorded
+            ? Iterables.getOnlyElement(
+                    chain.commitRecords(first.record(), second.record()).entries())
+                .content()
+            : enterPair(first, second));
+
+    endEpoch();
+    assertFalse(chain.getState().isNewEvidence(createPair(2, first, second)));
+  }
+
   @Test
   void anOffenderCannotHideBySpendingItsTokens() {
     SignedProposal[] proposals = new SignedProposal[300];

@@ -19,13 +19,17 @@ import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.ledger.DecidedProposal;
 import coop.cirrane.ledger.InMemoryLedgerStore;
+import coop.cirrane.ledger.InvalidBlockException;
 import coop.cirrane.ledger.MemoryLimits;
 import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.page.PageEdits;
 import coop.cirrane.ledger.page.PageView;
+import coop.cirrane.ledger.state.StateContext;
 import coop.cirrane.ledger.table.EngineKeys;
 import coop.cirrane.ledger.table.StateTable;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -57,19 +61,19 @@ class RandomChainTest {
 
   @ParameterizedTest(name = "seed={0}")
   @ValueSource(longs = {1, 2, 3, 4})
-  void decidesEachProposalAtOnce(long seed) {
+  void decidesEachProposalAtOnce(long seed) throws InvalidBlockException {
     runChain(seed, WorkLimits.RULES);
     assertEquals(0, backlogCount);
   }
 
   @ParameterizedTest(name = "seed={0}")
   @ValueSource(longs = {5, 6, 7, 8, 9, 10})
-  void aBacklogChangesAndLosesNoOutcome(long seed) {
+  void aBacklogChangesAndLosesNoOutcome(long seed) throws InvalidBlockException {
     runChain(seed, new WorkLimits(17, 60, 40, 40));
     assertTrue(backlogCount > 50, "blocks with a backlog: " + backlogCount);
   }
 
-  private void runChain(long seed, WorkLimits workLimits) {
+  private void runChain(long seed, WorkLimits workLimits) throws InvalidBlockException {
     random = new Random(seed);
     TestNetwork network =
         TestNetwork.createModelled(random.ints(seed % 4 == 0 ? 40 : 7, 10, 20).toArray())
@@ -123,6 +127,34 @@ class RandomChainTest {
     assertEquals(
         chain.store().listEntries().size() - chain.getState().epoch().number(),
         EngineProofs.verifyAll(chain));
+    replayWithPendingBlocks(workLimits);
+  }
+
+  /** Executes each block above several that are not final, and again after a restart. */
+  private void replayWithPendingBlocks(WorkLimits workLimits) throws InvalidBlockException {
+    InMemoryLedgerStore store = new InMemoryLedgerStore(TINY_LIMITS);
+    List<BlockOutcome> expected = chain.listOutcomes();
+    while (store.findBlock(expected.size()).isEmpty()) {
+      LedgerEngine engine =
+          new LedgerEngine(
+              new StateContext(
+                  chain.network().genesis(), chain.network().scheme(), store, RulesVersion.FOURTH),
+              workLimits);
+      Deque<BlockOutcome> pending = new ArrayDeque<>();
+      EngineState state = engine.getFinalizedState();
+      for (int count = random.nextInt(100); count > 0; count--) {
+        if (state.height() < expected.size()) {
+          pending.add(engine.execute(state, expected.get((int) state.height()).block()));
+          state = pending.getLast().state();
+        }
+        for (int depth = random.nextInt(12); pending.size() > depth; ) {
+          BlockOutcome outcome = pending.remove();
+          engine.commit(
+              outcome, Optional.of(chain.signHead(outcome.epoch(), outcome.block().header())));
+        }
+      }
+    }
+    assertEquals(chain.store().listEntries(), store.listEntries());
   }
 
   private void executeAbandonedBlocks() {

@@ -77,7 +77,7 @@ final class ReferenceRules {
         if (item.signed.proposal().deadlineMs() >= timeMs) {
           Choice recorded = item.choicesByVoter.putIfAbsent(voter, ballot.getValue());
           isValid |= recorded == null;
-          if (recorded != null && recorded != ballot.getValue() && conflictNumber < 0) {
+          if (recorded != null && recorded != ballot.getValue()) {
             conflictNumber = ballot.getKey();
           }
         }

@@ -30,12 +30,14 @@ import coop.cirrane.ledger.InMemoryLedgerStore;
 import coop.cirrane.ledger.InvalidBlockException;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.LedgerStore;
+import coop.cirrane.ledger.MemoryLimits;
 import coop.cirrane.ledger.RecordedChain;
 import coop.cirrane.ledger.Rejection;
 import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.execution.StateMachine;
 import coop.cirrane.ledger.page.PageEdits;
+import coop.cirrane.ledger.table.EngineKeys;
 import coop.cirrane.ledger.table.KeyValue;
 import coop.cirrane.ledger.table.StateKeys;
 import coop.cirrane.ledger.table.StateTable;
@@ -140,6 +142,61 @@ class UpgradeToVersion4Test {
 
     assertEquals(
         Outcome.EXPIRED, Iterables.getOnlyElement(chain.commitQueuedWork()).decision().outcome());
+  }
+
+  @Test
+  void aPassedCharterChangeUpgradesTooWithOutcomesInItsBoundary() {
+    TestChain legacy = new TestChain(TestNetwork.createModelled(20, 20, 20, 20, 20));
+    Digest openingHash =
+        legacy.openBatch(
+            legacy.createProposal(ProposalType.DISPATCH_RULE, "key", "1"),
+            legacy.createProposal(ProposalType.DISPATCH_RULE, "key", "2"));
+    legacy.vote(
+        legacy.openBatch(
+            legacy.createProposal(
+                ProposalType.CHARTER_CHANGE, "rules_version", "{\"rules_version\":4}")),
+        "y",
+        0,
+        1,
+        2,
+        3,
+        4);
+    assertTrue(legacy.vote(openingHash, "y-", 0, 1, 2, 3).block().header().closesEpoch());
+
+    EngineChain chain = new EngineChain(legacy.network(), (InMemoryLedgerStore) legacy.store());
+    chain.commitEmptyBlock();
+    chain.commitFences(chain.listNodeIndexes());
+
+    assertEquals(
+        2,
+        Iterables.getOnlyElement(chain.vote(0, "yy", 0, 1, 2, 3).decisions())
+            .decision()
+            .keyVersion());
+    assertEquals(1, EngineProofs.verifyAll(chain));
+  }
+
+  @Test
+  void manySmallCarriedPagesGetTheirIndexRowsAtOnce() throws InvalidBlockException {
+    TestChain legacy =
+        new TestChain(
+            TestNetwork.createModelled(20, 20, 20, 20, 20),
+            new InMemoryLedgerStore(
+                new MemoryLimits(4, 64 << 10, 4 << 10, 4 << 10, 32 << 10, 1, 200)));
+    int pageCount = 100;
+    for (int count = 0; count < pageCount; count++) {
+      legacy.openBatch(legacy.createProposal(ProposalType.DISPATCH_RULE, "key", "1"));
+    }
+    upgradeStore(legacy.network(), legacy.network().genesis(), legacy.store());
+
+    new EngineChain(legacy.network(), (InMemoryLedgerStore) legacy.store()).commitEmptyBlock();
+
+    List<byte[]> keys =
+        EngineKeys.listKeys(
+            StateTable.openActive(legacy.store()),
+            EngineKeys.OPEN_NUMBER.createKey(Digest.ZERO.toBytes()),
+            EngineKeys.IMPORT_HEIGHT.createKey(),
+            Integer.MAX_VALUE);
+    assertEquals(pageCount, keys.stream().filter(EngineKeys.OPEN_NUMBER::isPrefixOf).count());
   }
 
   @Test
