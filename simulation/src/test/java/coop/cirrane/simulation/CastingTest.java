@@ -9,6 +9,7 @@ import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.range.RangeChoices;
@@ -163,6 +164,29 @@ class CastingTest extends CastingClusterTest {
     assertEquals(Choice.BLANK, getRecordedChoice(node, lasting.getFirst()));
     cluster.getNetwork().heal();
     assertRecorded(Choice.NO, node, lasting);
+  }
+
+  /** Only the leader and the node see the block at which the node anchors its record. */
+  @Test
+  void choosesAgainOnTheNumberOfAnAbandonedBlock() {
+    startCluster(7);
+    SimulatedNode leader = cluster.getLeader();
+    SimulatedNode node = getFollowers().getFirst();
+    cluster
+        .getNetwork()
+        .setFilter((sender, receiver, _) -> !sender.equals(leader) || receiver.equals(node));
+    setChoice(Choice.NO, node.getIndex());
+    SignedProposal abandoned =
+        client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME);
+    leader.execute(replica -> replica.submitProposal(abandoned));
+    cluster.advanceTime(Duration.ofMillis(100));
+    assertEquals(1, node.getProcess().getSignedRecordCount());
+    leader.crash();
+    setChoice(Choice.ABSTAIN, node.getIndex());
+    SignedProposal proposal = submitProposal();
+    assertOutcome(Outcome.PASSED, proposal);
+    assertEquals(0, getDecision(proposal).count().orElseThrow().proposalNumber());
+    assertRecorded(Choice.ABSTAIN, node, List.of(proposal));
   }
 
   /** No block shows that those deadlines have passed, so the node keeps their records. */

@@ -41,7 +41,7 @@ public final class DurableProofInvariant {
             .toList();
     long endMs = cluster.getEvents().getTimeMs() + PROOF_TIMEOUT.toMillis();
     for (Offense offense : offenses) {
-      while (cluster.getInvariants().getOffenses().stream().noneMatch(offense::isProvedBy)) {
+      while (!cluster.getInvariants().isProved(offense)) {
         Violation.check(
             cluster.getEvents().getTimeMs() < endMs,
             Violation.Kind.EVIDENCE_DELAY,

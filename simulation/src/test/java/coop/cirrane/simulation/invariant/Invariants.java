@@ -67,6 +67,7 @@ public final class Invariants {
   private final List<Block> blocks = new ArrayList<>();
   private final List<List<Entry>> entriesByBlock = new ArrayList<>();
   private final List<Entry.Offense> offenses = new ArrayList<>();
+  private final Set<OffenseObserver.Offense> retiredKeyOffenses = new HashSet<>();
   private final List<Fork> forks = new ArrayList<>();
   private final Set<String> faultyIds = new HashSet<>();
   private final Set<Head> verifiedHeads = new HashSet<>();
@@ -164,6 +165,13 @@ public final class Invariants {
 
   public List<Entry.Offense> getOffenses() {
     return Collections.unmodifiableList(offenses);
+  }
+
+  /**
+   * From rules version 4 on, votes under a key that has been retired get an entry without blame.
+   */
+  boolean isProved(OffenseObserver.Offense offense) {
+    return retiredKeyOffenses.contains(offense) || offenses.stream().anyMatch(offense::isProvedBy);
   }
 
   /** Requires a quiescent cluster. */
@@ -426,11 +434,26 @@ public final class Invariants {
             "%s is recorded twice",
             offense);
         offenses.add(offense);
+      } else if (entry.content() instanceof Entry.Conflict conflict
+          && isKeyRetired(conflict, epoch.snapshot())) {
+        retiredKeyOffenses.add(
+            new OffenseObserver.Offense(
+                conflict.nodeId(), conflict.conflictEpoch(), conflict.kind()));
       }
     }
     if (executed.block().header().closesEpoch()) {
       epochs.add(executed.state().epoch());
     }
+  }
+
+  private boolean isKeyRetired(Entry.Conflict conflict, Snapshot current) {
+    Snapshot earlier = getEpoch(conflict.conflictEpoch()).snapshot();
+    int nodeIndex = current.indexOf(conflict.nodeId());
+    return nodeIndex < 0
+        || !current
+            .getNode(nodeIndex)
+            .blsKey()
+            .equals(earlier.getNode(earlier.indexOf(conflict.nodeId())).blsKey());
   }
 
   public void onBarrier(SimulatedNode node, long requiredHeight, BarrierResult result) {
