@@ -3,6 +3,7 @@ package coop.cirrane.consensus;
 import coop.cirrane.consensus.ballot.BallotCaster;
 import coop.cirrane.consensus.ballot.BallotRelay;
 import coop.cirrane.consensus.casting.CastingEpoch;
+import coop.cirrane.consensus.casting.ConsentCollector;
 import coop.cirrane.consensus.dissemination.Disseminator;
 import coop.cirrane.consensus.dissemination.PartReceiver;
 import coop.cirrane.consensus.dissemination.Relay;
@@ -99,6 +100,7 @@ final class EpochInstance {
   private final Relay relay;
   private final PartReceiver parts;
   private final RecordSender recordSender;
+  private final ConsentCollector consents;
   private final InputPipeline pipeline;
   private final BallotRelay ballotRelay;
   private final EpochRequester epochRequester;
@@ -155,6 +157,7 @@ final class EpochInstance {
     ballotCaster =
         new BallotCaster(context, certificates, tree, ballotRelay, recovery, shared.ownBallots);
     recordSender = new RecordSender(context);
+    consents = new ConsentCollector(context, shared.fence, () -> shared.consentsToUpgrade);
     caster = hasRecords() ? shared.recordCaster : ballotCaster;
     pipeline = createPipeline();
     proposer =
@@ -207,6 +210,7 @@ final class EpochInstance {
             outbox,
             sentBeforeMs ->
                 ballotCaster.listOverdueInputs(sentBeforeMs, Integer.MAX_VALUE).stream(),
+            consents::findConsent,
             this::proposeSoon);
   }
 
@@ -305,6 +309,7 @@ final class EpochInstance {
         onEscalation(senderIndex, escalation);
       }
       case Message.InputEscalation escalation -> onEscalation(senderIndex, escalation);
+      case Message.Consent consent -> consents.onConsent(senderIndex, consent.signature());
       case Message.Decline decline -> {
         pacemaker.onDecline(senderIndex, decline.window());
         monitor.nullifyIfDue();
@@ -476,7 +481,7 @@ final class EpochInstance {
 
   void signDueVotes() {
     // Ballots go first: they take little time, and the check of the block would share their core.
-    caster.castBallots(isSigningEnabled());
+    caster.castBallots(isSigningEnabled() && !consents.isActive());
     voter.signDueVotes();
   }
 
@@ -567,6 +572,7 @@ final class EpochInstance {
 
   void runMaintenance() {
     caster.runMaintenance();
+    consents.runMaintenance();
     pipeline.runMaintenance();
     ballotRelay.runMaintenance();
     epochRequester.runMaintenance(ballotCaster.hasUnsignableChoice());

@@ -54,7 +54,8 @@ final class InMemoryHistory implements ChainHistory {
         decisions.put(decision.proposalId(), entry);
       }
     }
-    for (LateBallots record : block.getBody().lateBallots()) {
+    for (LateBallots record :
+        block.hasParts() ? List.<LateBallots>of() : block.getBody().lateBallots()) {
       for (LateBallots.Item item : record.items()) {
         lateRows
             .computeIfAbsent(item.proposalId(), _ -> new TreeSet<>(ROW_ORDER))

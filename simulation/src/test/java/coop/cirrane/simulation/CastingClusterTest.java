@@ -26,9 +26,13 @@ abstract class CastingClusterTest extends ClusterTest {
   final Map<Integer, Choice> choicesByNode = new HashMap<>();
 
   void startCluster(int nodeCount) {
+    startCluster(nodeCount, RulesVersion.FOURTH);
+  }
+
+  void startCluster(int nodeCount, int rulesVersion) {
     start(
         createOptions(1, nodeCount)
-            .setRulesVersion(RulesVersion.FOURTH)
+            .setRulesVersion(rulesVersion)
             .setVotePattern(
                 (index, signed) ->
                     signed.proposal().changes().getFirst().type().equals(ProposalType.DISPATCH_RULE)

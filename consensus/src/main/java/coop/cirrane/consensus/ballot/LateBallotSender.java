@@ -115,6 +115,9 @@ final class LateBallotSender {
   }
 
   void onCommitted(ExecutedBlock executed) {
+    if (executed.block().hasParts()) {
+      return; // The upgrade holds no ballot.
+    }
     for (LateBallots recorded : executed.block().getBody().lateBallots()) {
       if (recorded.signerIndex() == context.selfIndex) {
         recorded.items().forEach(item -> ballots.onLateChoiceRecorded(item.proposalId()));

@@ -12,21 +12,39 @@ import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.SignedBlock;
+import coop.cirrane.core.block.UpgradeConsent;
 import coop.cirrane.core.receipt.ChoiceConflict;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The inputs of rules versions 1 to 3. */
 public final class LegacyInputPipeline implements InputPipeline {
+  /** The boundary that ends these versions has no input. */
+  private record UpgradeDraft(ExecutedBlock upgrade) implements Draft {
+    @Override
+    public boolean takeInputs(boolean isLastBlock, boolean isBatchDue) {
+      return true;
+    }
+
+    @Override
+    public ExecutedBlock buildBlock() {
+      return upgrade;
+    }
+  }
+
   private final EpochContext context;
   private final BlockTree tree;
   private final Outbox outbox;
   private final LongFunction<Stream<BlockBody>> streamOverdueBallots;
+  private final Supplier<Optional<UpgradeConsent>> findConsent;
+  private final Disseminator disseminator;
   private final Runnable onWork;
   private final BlockStreamer streamer;
   private final BallotPool ballotPool;
@@ -38,7 +56,10 @@ public final class LegacyInputPipeline implements InputPipeline {
       Disseminator disseminator,
       Outbox outbox,
       LongFunction<Stream<BlockBody>> streamOverdueBallots,
+      Supplier<Optional<UpgradeConsent>> findConsent,
       Runnable onWork) {
+    this.findConsent = findConsent;
+    this.disseminator = disseminator;
     this.context = context;
     this.tree = tree;
     this.outbox = outbox;
@@ -153,11 +174,19 @@ public final class LegacyInputPipeline implements InputPipeline {
 
   @Override
   public long getDueMs(LedgerState parent) {
-    return ballotPool.getDueMs(parent);
+    return findConsent.get().isPresent() ? ReplicaContext.NEVER_MS : ballotPool.getDueMs(parent);
   }
 
   @Override
   public Draft startBlock(LedgerState parent, long view, long timestampMs, boolean allowsInputs) {
+    UpgradeConsent consent = findConsent.get().orElse(null);
+    if (consent != null) {
+      return new UpgradeDraft(
+          context
+              .replica
+              .ledger()
+              .buildUpgrade(parent, view, context.selfIndex, timestampMs, consent));
+    }
     long startMs = context.getNowMs();
     // What has arrived travels while the block is built.
     ballotPool.prepareSets();
@@ -188,7 +217,11 @@ public final class LegacyInputPipeline implements InputPipeline {
 
   @Override
   public void sendBlock(SignedBlock signed, List<Certificate> justification, int nextLeaderIndex) {
-    streamer.sendBlock(signed, justification, nextLeaderIndex);
+    if (signed.block().hasParts()) {
+      disseminator.sendWholeBlock(signed, justification, nextLeaderIndex);
+    } else {
+      streamer.sendBlock(signed, justification, nextLeaderIndex);
+    }
   }
 
   @Override

@@ -44,7 +44,7 @@ public sealed interface Message extends Encodable {
   }
 
   static Message read(ByteReader reader) {
-    int tag = reader.readTag(28);
+    int tag = reader.readTag(29);
     long epoch = reader.readLong();
     return switch (tag) {
       case 0 ->
@@ -108,6 +108,7 @@ public sealed interface Message extends Encodable {
               reader.readList(Records.MAX_RECORD_COUNT, SubmittedRecord::read));
       case 26 -> new InputSubmission(epoch, Inputs.read(reader));
       case 27 -> new InputEscalation(epoch, Inputs.read(reader));
+      case 28 -> new Consent(epoch, reader.readUncompressedBlsSignature());
       default -> new LateVote(epoch, LateBallots.read(reader));
     };
   }
@@ -275,6 +276,14 @@ public sealed interface Message extends Encodable {
     @Override
     public void write(ByteWriter writer) {
       writer.writeByte(27).writeLong(epoch).write(input);
+    }
+  }
+
+  /** The sender's uncompressed signature for an {@code UpgradeConsent} that ends {@code epoch}. */
+  record Consent(long epoch, BlsSignature signature) implements Message {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(28).writeLong(epoch).writeFixed(signature.toBytes());
     }
   }
 

@@ -54,8 +54,10 @@ final class RejoinSubmitter implements RejoinProof {
   @Override
   public void onCommitted(Block block) {
     int selfIndex = parts.context().selfIndex;
-    if (block.getBody().rejoins().stream()
-        .anyMatch(rejoin -> rejoin.nodeIndex() == selfIndex && nonces.contains(rejoin.nonce()))) {
+    if (!block.hasParts()
+        && block.getBody().rejoins().stream()
+            .anyMatch(
+                rejoin -> rejoin.nodeIndex() == selfIndex && nonces.contains(rejoin.nonce()))) {
       isCommitted = true;
       submittedMs = parts.context().getNowMs();
     }

@@ -208,6 +208,7 @@ class MessageCodecTest {
                 values.nextList(0, 1, ranges::nextFence),
                 List.of())),
         new Message.InputEscalation(epoch, Inputs.ofRecord(record)),
+        new Message.Consent(epoch, signature),
         new Message.Decline(epoch, number),
         new Message.ClockQuery(epoch, number),
         new Message.ClockReply(epoch, number, values.nextCounter(), 50),

@@ -4,8 +4,10 @@ import coop.cirrane.consensus.ballotsigning.BallotJournal;
 import coop.cirrane.consensus.ballotsigning.BallotJournalRecord;
 import coop.cirrane.consensus.ballotsigning.ChoiceStore;
 import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.node.disk.SharedSigningJournal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +34,10 @@ final class SimulatedBallotJournal implements BallotJournal, ChoiceStore {
     image.chunks.putAll(chunks);
     image.carriedChoices.putAll(carriedChoices);
     return image;
+  }
+
+  void addCarriedChoices(Sheet sheet) {
+    carriedChoices.merge(sheet.openingHash(), sheet.choices(), SharedSigningJournal::mergeChoices);
   }
 
   long getWriteCount() {

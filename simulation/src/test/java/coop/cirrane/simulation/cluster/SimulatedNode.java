@@ -26,6 +26,7 @@ public final class SimulatedNode {
   private SimulatedDisk disk = SimulatedDisk.createInitialized();
   private @Nullable SimulatedProcess process;
   private int latestRulesVersion;
+  private boolean consentsToUpgrade;
   private long clockOffsetMs;
   private int maxStallMs;
   private int signerDelayMs;
@@ -148,6 +149,21 @@ public final class SimulatedNode {
               .toList());
     }
     latestRulesVersion = rulesVersion;
+  }
+
+  /** Like {@link #installRelease}, for one that upgrades the ledger and converts the journal. */
+  public void installConsentingRelease() {
+    installRelease(RulesVersion.FOURTH);
+    consentsToUpgrade = true;
+    for (JournalRecord record : disk.load()) {
+      if (record instanceof JournalRecord.SignedSheet signed) {
+        disk.getBallotJournal().addCarriedChoices(signed.sheet());
+      }
+    }
+  }
+
+  boolean consentsToUpgrade() {
+    return consentsToUpgrade;
   }
 
   public int getLatestRulesVersion() {

@@ -152,7 +152,13 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
   }
 
   void start() {
-    processor.enqueue(() -> replica.start(signer.getRecords(), disk.loadBlocks()));
+    processor.enqueue(
+        () -> {
+          replica.start(signer.getRecords(), disk.loadBlocks());
+          if (node.consentsToUpgrade()) {
+            replica.consentToUpgrade();
+          }
+        });
   }
 
   public SimulatedCluster getCluster() {
