@@ -2,7 +2,6 @@ package coop.cirrane.consensus.recovery;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.fail;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.consensus.ballotsigning.BallotRequest;
@@ -36,6 +35,7 @@ import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.evidence.SignedClaim;
+import coop.cirrane.core.range.Fence;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.Statement;
@@ -72,8 +72,9 @@ final class RecoveryFixture implements Host, ReplicaListener, SigningJournal {
 
   record Submitted(Rejoin rejoin, boolean isRepeated) {}
 
-  final TestNetwork network = TestNetwork.createModelled(WEIGHTS);
-  final TestChain chain = new TestChain(network);
+  final TestNetwork network;
+  final TestChain chain;
+  final List<Fence> fences = new ArrayList<>();
   final List<Sent> sentMessages = new ArrayList<>();
   final List<Submitted> submissions = new ArrayList<>();
   final List<String> events = new ArrayList<>();
@@ -92,7 +93,21 @@ final class RecoveryFixture implements Host, ReplicaListener, SigningJournal {
   private List<JournalRecord> journalRecords = new ArrayList<>();
   private ReplicaContext replica;
   private Signer signer;
+  private OwnFence fence;
   private long nowMs;
+
+  RecoveryFixture() {
+    this(TestNetwork.createModelled(WEIGHTS));
+  }
+
+  RecoveryFixture(int rulesVersion) {
+    this(TestNetwork.createModelled(WEIGHTS).withRulesVersion(rulesVersion));
+  }
+
+  private RecoveryFixture(TestNetwork network) {
+    this.network = network;
+    chain = new TestChain(network);
+  }
 
   RecoveryFixture start(List<JournalRecord> records) {
     return start(TestNetwork.getNodeId(0), records);
@@ -114,7 +129,8 @@ final class RecoveryFixture implements Host, ReplicaListener, SigningJournal {
             (_, cast, _) -> cast,
             this,
             this);
-    recovery = new Recovery(replica, records, new OwnFence(replica));
+    fence = new OwnFence(replica);
+    recovery = new Recovery(replica, records, fence);
     startEpoch();
     return this;
   }
@@ -137,7 +153,7 @@ final class RecoveryFixture implements Host, ReplicaListener, SigningJournal {
         certificates,
         new BlockTree(chain.ledger(), certificates, (_, _) -> {}),
         this::submitRejoin,
-        (_, _) -> fail("rules version 3 has no fence"),
+        (submitted, _) -> fences.add(submitted),
         () -> disableCount++);
   }
 
@@ -259,6 +275,7 @@ final class RecoveryFixture implements Host, ReplicaListener, SigningJournal {
   ExecutedBlock commitBlock(ExecutedBlock executed, boolean hasHead) {
     chain.commit(executed);
     BlockHeader header = executed.block().header();
+    fence.onCommitted(executed, hasHead);
     recovery.onCommitted(
         executed,
         hasHead ? Optional.of(network.signHead(executed.epoch(), header)) : Optional.empty());
@@ -451,6 +468,23 @@ final class RecoveryFixture implements Host, ReplicaListener, SigningJournal {
 
   @Override
   public void signBallot(BallotRequest request, Consumer<BallotResult> onResult) {
-    fail("rules version 3 needs no ballot signer");
+    BallotResult result =
+        switch (request) {
+          case BallotRequest.GetStatus _ ->
+              new BallotResult.Status(0, 0, Optional.empty(), List.of());
+          case BallotRequest.SignFence(Digest previousNonce) ->
+              new BallotResult.SignedFence(signFence(previousNonce));
+          default -> new BallotResult.Done();
+        };
+    callbacks.add(() -> onResult.accept(result));
+  }
+
+  Fence signFence(Digest previousNonce) {
+    return Fence.sign(
+        network.genesis().ledgerId(),
+        0,
+        previousNonce,
+        new Digest(random.nextLong(), 1, 0, 0),
+        network.getEd25519Signer(TestNetwork.getNodeId(0)));
   }
 }
