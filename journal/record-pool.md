@@ -36,6 +36,9 @@ direct one. Here each copy counts against its sender, and a group picks one per 
   spend 12 ms of its 20 ms in 500 ms, after which the whole group waits. The measurement below shows that a hot assessment costs less than the arrival, so only cold reads have a quota now.
 - **Two classes, open and late.** A backlog record without a token, or beyond the block's cold load, held up its signer's prompt records, and being older it did so in every block.
   The classes are now the ledger's three buckets. `aBacklogOnColdPagesDelaysNoPromptRecordOfItsSigner` fails with two.
+- **Only the ledger's limit on fences.** It allows one every 5 s, and each made a block and ended a window, so a faulty node kept an idle cluster writing (2 of 200 random seeds).
+  Fences now have the local budget that rejoin records had.
+- **Ballot sets in an epoch of version 4.** One from a peer started a search of the chain, which threw on a body of parts. They are now dropped.
 
 Fifteen single faults were planted in the pool and in `SegmentExecutor`, and the unit tests caught each.
 
@@ -50,8 +53,24 @@ Fifteen single faults were planted in the pool and in `SegmentExecutor`, and the
 
 The pool's own steps are about 3 µs per record. Singles cost 50 µs each in the last step, which was not broken down further.
 
+## In the simulator
+
+`bin/simulate latency --rules-version`, seed 1, one run each. The version is part of the ledger ID, so the two columns have different leaders, and differences of this size show nothing.
+Version 4 leaves out the execution of streamed blocks (see body-segments.md), which favors it.
+
+| p50, p99 in ms | Version 3 | Version 4 |
+| --- | --- | --- |
+| 126 nodes, 3,000/s, unanimous | 210, 272 | 228, 280 |
+| 126 nodes, 3,000/s, independent | 236, 295 | 244, 308 |
+| 126 nodes, 7/s, unanimous | 151, 210 | 157, 208 |
+| 600 nodes, 3,000/s, independent | Not run | 363, 452 |
+
+No gain is visible, and version 4 is slightly slower in five of the six pairs. At 7/s a decision takes 1.96 blocks and 906 bytes, against 2.13 and 880. The run of 600 nodes
+had not finished after 6 minutes in a heap of 18 GB, and finished in one of 40 GB. Delayed votes were not run.
+
 ## Memory of blocks that are not final
 
 `BlockTree` counted decisions by reading their proposals, which for a cold page is a disk read, and did not count tallies. It now adds a block's load, 512 bytes per entry and its rows.
 That limit only postpones blocks ahead of the current view, so a run of notarized blocks without a finalization had no bound but the 8 windows: 256 blocks of up to 32 MiB.
-Leaders now stop taking inputs at 48 MiB, and voters at 96 MiB. An empty block still leads to the finalization.
+Leaders now stop taking inputs at 48 MiB, and voters at 96 MiB. An empty block still leads to the finalization. The limit is per branch:
+the first block of each abandoned window is executed beyond it.
