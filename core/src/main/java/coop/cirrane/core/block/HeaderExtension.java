@@ -27,7 +27,7 @@ public record HeaderExtension(
     Limits.checkCounter("header_count", headerCount);
   }
 
-  static HeaderExtension read(ByteReader reader) {
+  public static HeaderExtension read(ByteReader reader) {
     return new HeaderExtension(
         reader.readLong(),
         reader.readLong(),

@@ -14,6 +14,7 @@ public final class RecordSelection {
   final Entry entry;
   final BlockHeader opening;
   final ChoiceVector column;
+  final ChoiceVector lateColumn;
   final List<Reference> records;
   final List<Reference> lateRecords;
 
@@ -33,12 +34,14 @@ public final class RecordSelection {
       Entry entry,
       BlockHeader opening,
       ChoiceVector column,
+      ChoiceVector lateColumn,
       List<Reference> records,
       List<Reference> lateRecords) {
     this.proposal = proposal;
     this.entry = entry;
     this.opening = opening;
     this.column = column;
+    this.lateColumn = lateColumn;
     this.records = records;
     this.lateRecords = lateRecords;
   }
@@ -54,5 +57,10 @@ public final class RecordSelection {
   /** Returns the counted choice of each node index of the entry's {@code weight_epoch}. */
   public ChoiceVector column() {
     return column;
+  }
+
+  /** Like {@link #column}, for the late records, if they were selected. */
+  public ChoiceVector lateColumn() {
+    return lateColumn;
   }
 }

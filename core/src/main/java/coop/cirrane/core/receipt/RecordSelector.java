@@ -68,7 +68,13 @@ public final class RecordSelector {
         "the blocks do not hold the counted ballots of entry %s",
         entry.index());
     return new RecordSelection(
-        proposal, entry, opening, column, counter.records, counter.lateRecords);
+        proposal,
+        entry,
+        opening,
+        column,
+        counter.lateColumn.build(),
+        counter.records,
+        counter.lateRecords);
   }
 
   /** Maps the signers of other epochs to the nodes of one snapshot. */
@@ -127,6 +133,7 @@ public final class RecordSelector {
   /** The count of one proposal. */
   private static final class Counter {
     final ChoiceVector.Builder column;
+    final ChoiceVector.Builder lateColumn;
     final List<RecordSelection.Reference> records = new ArrayList<>();
     final List<RecordSelection.Reference> lateRecords = new ArrayList<>();
     private final WeightEpoch weights;
@@ -140,6 +147,7 @@ public final class RecordSelector {
       this.addsLateRecords = addsLateRecords;
       blankCount = weights.snapshot.nodeCount();
       column = new ChoiceVector.Builder(blankCount);
+      lateColumn = new ChoiceVector.Builder(blankCount);
       hasBallot = new boolean[blankCount];
       missingWeight = decision.yesWeight() + decision.noWeight() + decision.abstainWeight();
     }
@@ -169,6 +177,8 @@ public final class RecordSelector {
           if (isCounted) {
             column.set(nodeIndex, choice);
             missingWeight -= weights.snapshot.getWeight(nodeIndex);
+          } else {
+            lateColumn.set(nodeIndex, choice);
           }
         }
       }

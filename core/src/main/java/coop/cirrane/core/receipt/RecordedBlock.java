@@ -2,6 +2,7 @@ package coop.cirrane.core.receipt;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Suppliers;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.epoch.Snapshot;
@@ -10,11 +11,11 @@ import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.core.range.RangeRecord;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /**
  * The records of one final block, prepared for {@link RecordSelector}. A node keeps it while it
- * serves the receipts of the block's proposals. Not thread-safe.
+ * serves the receipts of the block's proposals. Thread-safe.
  */
 public final class RecordedBlock {
   /** The index covers the highest words only: 65,536 numbers, or 20 s of the peak. */
@@ -24,7 +25,7 @@ public final class RecordedBlock {
   private final List<RangeRecord> records;
   private final int[][] signerIndexes;
   private final long[] anchorHeights;
-  private @Nullable WordIndex index;
+  private final Supplier<WordIndex> wordIndex;
 
   /** Receives the ballots of a block on one number, and returns whether it needs more. */
   @FunctionalInterface
@@ -83,6 +84,7 @@ public final class RecordedBlock {
         header.epoch());
     this.header = header;
     this.records = List.copyOf(records);
+    wordIndex = Suppliers.memoize(() -> new WordIndex(this.records));
     anchorHeights = records.stream().mapToLong(record -> record.anchor().height()).toArray();
     signerIndexes = new int[records.size()][];
     Arrays.setAll(signerIndexes, item -> records.get(item).attestation().listNodeIndexes(snapshot));
@@ -106,9 +108,7 @@ public final class RecordedBlock {
 
   /** Visits the records with a ballot on {@code number}, in order. */
   void visitBallots(long number, BallotVisitor visitor) {
-    if (index == null) {
-      index = new WordIndex(records);
-    }
+    WordIndex index = wordIndex.get();
     long offset = ChoiceWords.getWordIndex(number) - index.firstWordIndex;
     if (offset < 0) {
       for (int recordIndex = 0; recordIndex < records.size(); recordIndex++) {

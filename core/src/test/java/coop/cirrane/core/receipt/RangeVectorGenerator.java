@@ -84,6 +84,7 @@ final class RangeVectorGenerator {
                     forged,
                     selection.opening,
                     selection.column,
+                    selection.lateColumn,
                     selection.records,
                     List.of()),
                 chain.signHead(),

@@ -2,12 +2,15 @@ package coop.cirrane.ledger.archive;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.block.HeaderExtension;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
@@ -15,16 +18,20 @@ import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.NodeSet;
 import coop.cirrane.core.epoch.SnapshotChange;
+import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.merkle.MerkleHashes;
 import coop.cirrane.core.merkle.MerkleTree;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.engine.BlockOutcome;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A finalized block with the results of its execution that reads need. Its header commits to all of
@@ -32,16 +39,21 @@ import java.util.stream.IntStream;
  *
  * @param head a head at this height, if the node saw one; always present for a boundary block
  * @param carriedProposals the proposals that the block opens again after an epoch boundary
+ * @param contradictions the evidence that the execution of rules version 4 derived
  */
 public record ArchivedBlock(
     Block block,
     Optional<Head> head,
     List<Entry> entries,
     List<SignedProposal> carriedProposals,
-    List<SnapshotChange> snapshotChanges)
+    List<SnapshotChange> snapshotChanges,
+    List<Contradiction> contradictions)
     implements Encodable {
   public static final int FORMAT_VERSION = 1;
-  public static final int MAX_PREFIX_BYTES = 320;
+
+  /** The format of a block whose header has the extension. It adds that and the contradictions. */
+  private static final int EXTENDED_FORMAT_VERSION = 2;
+
   private static final int LOW_BIT_COUNT = 28;
 
   /** Above what a block can decide, expire and withdraw. It bounds the memory for a peer's copy. */
@@ -51,17 +63,109 @@ public record ArchivedBlock(
     checkArgument(
         head.isPresent() || !block.header().closesEpoch(), "a boundary block needs a head");
     checkArgument(!block.header().isTail(), "a tail block is never stored");
+    checkArgument(
+        contradictions.isEmpty() || block.header().extension().isPresent(),
+        "contradictions need rules version 4");
+  }
+
+  /** Creates a block without contradictions. */
+  public ArchivedBlock(
+      Block block,
+      Optional<Head> head,
+      List<Entry> entries,
+      List<SignedProposal> carriedProposals,
+      List<SnapshotChange> snapshotChanges) {
+    this(block, head, entries, carriedProposals, snapshotChanges, List.of());
   }
 
   public static ArchivedBlock create(ExecutedBlock executed, Optional<Head> head) {
-    int carryOverCount = executed.block().getBody().carryOverCount();
+    int carryOverCount = getCarryOverCount(executed.block());
     List<SignedProposal> carriedProposals =
         carryOverCount == 0
             ? List.of()
             : List.copyOf(
                 executed.openedBatch().orElseThrow().proposals().subList(0, carryOverCount));
     return new ArchivedBlock(
-        executed.block(), head, executed.entries(), carriedProposals, executed.snapshotChanges());
+        executed.block(),
+        head,
+        executed.entries(),
+        carriedProposals,
+        executed.snapshotChanges(),
+        executed instanceof BlockOutcome outcome
+            ? Contradiction.listAll(outcome.block(), outcome.evidence())
+            : List.of());
+  }
+
+  /** Returns how many {@link #carriedProposals} a block has. */
+  public static int getCarryOverCount(Block block) {
+    return hasBodyOfParts(block) ? 0 : block.getBody().carryOverCount();
+  }
+
+  /** Returns whether the block is of rules version 4, or is the boundary that starts that. */
+  public static boolean hasBodyOfParts(Block block) {
+    return block.hasParts() || block.header().extension().isPresent();
+  }
+
+  public ArchivedBlock withoutHead() {
+    return new ArchivedBlock(
+        block, Optional.empty(), entries, carriedProposals, snapshotChanges, contradictions);
+  }
+
+  /** Returns the records of rules version 4, in order. */
+  public List<RangeRecord> listRecords() {
+    return listRecords(block);
+  }
+
+  public static List<RangeRecord> listRecords(Block block) {
+    List<RangeRecord> records = new ArrayList<>();
+    for (BodyPart part : block.hasParts() ? block.getParts() : List.<BodyPart>of()) {
+      if (part instanceof BodyPart.Records(List<RangeRecord> inputs)) {
+        records.addAll(inputs);
+      }
+    }
+    return records;
+  }
+
+  /** Returns the evidence that an entry of this block names. */
+  public Optional<Evidence> findEvidence(Digest hash) {
+    List<Evidence> candidates = new ArrayList<>();
+    if (hasBodyOfParts(block)) {
+      for (BodyPart part : block.getParts()) {
+        if (part instanceof BodyPart.EvidenceList(List<Evidence> inputs)) {
+          candidates.addAll(inputs);
+        }
+      }
+      candidates.addAll(listDerivedEvidence());
+    } else {
+      candidates.addAll(block.getBody().evidence());
+    }
+    return candidates.stream().filter(evidence -> evidence.computeHash().equals(hash)).findFirst();
+  }
+
+  private List<Evidence> listDerivedEvidence() {
+    List<RangeRecord> records = listRecords();
+    return contradictions.stream()
+        .flatMap(item -> item.toEvidence(header().epoch(), records).stream())
+        .toList();
+  }
+
+  /**
+   * Returns whether the contradictions are those that execution yields, given authentic entries.
+   */
+  public boolean hasAuthenticContradictions() {
+    if (header().extension().isEmpty()) {
+      return true;
+    }
+    List<Digest> expectedHashes = new ArrayList<>();
+    entries.forEach(entry -> entry.findEvidenceHash().ifPresent(expectedHashes::add));
+    for (BodyPart part : block.getParts()) {
+      if (part instanceof BodyPart.EvidenceList(List<Evidence> inputs)) {
+        expectedHashes.removeAll(Set.copyOf(Lists.transform(inputs, Evidence::computeHash)));
+      }
+    }
+    List<Evidence> derived = listDerivedEvidence();
+    return Lists.transform(derived, Evidence::computeHash).equals(expectedHashes)
+        && Contradiction.listAll(block, derived).equals(contradictions);
   }
 
   public BlockHeader header() {
@@ -89,13 +193,13 @@ public record ArchivedBlock(
   public SignedProposal getProposal(int position) {
     return position < carriedProposals.size()
         ? carriedProposals.get(position)
-        : block.getBody().proposals().get(position - carriedProposals.size());
+        : block.listProposals().get(position - carriedProposals.size());
   }
 
   public MerkleTree buildBatchTree() {
     return new MerkleTree(
-        IntStream.range(0, header().batchSize())
-            .mapToObj(position -> getProposal(position).id())
+        Stream.concat(carriedProposals.stream(), block.listProposals().stream())
+            .map(SignedProposal::id)
             .toList());
   }
 
@@ -107,7 +211,9 @@ public record ArchivedBlock(
   @Override
   public void write(ByteWriter writer) {
     BlockHeader header = block.header();
-    writer.writeByte(FORMAT_VERSION).writeBoolean(head.isPresent());
+    writer
+        .writeByte(header.extension().isPresent() ? EXTENDED_FORMAT_VERSION : FORMAT_VERSION)
+        .writeBoolean(head.isPresent());
     for (long value :
         new long[] {
           header.epoch(),
@@ -130,6 +236,7 @@ public record ArchivedBlock(
         .write(header.stateHash());
     writeUnlessEqual(writer, header.batchRoot(), MerkleHashes.EMPTY_ROOT);
     writeUnlessEqual(writer, header.nextSnapshotHash(), Digest.ZERO);
+    header.extension().ifPresent(writer::write);
     block.writeBody(writer);
     head.ifPresent(
         value -> {
@@ -142,6 +249,9 @@ public record ArchivedBlock(
       entries.forEach(entry -> writer.write(entry.content()));
     }
     writer.writeList(carriedProposals).writeList(snapshotChanges);
+    if (header.extension().isPresent()) {
+      writer.writeList(contradictions);
+    }
   }
 
   private static void writeUnlessEqual(ByteWriter writer, Encodable value, Encodable defaultValue) {
@@ -161,14 +271,9 @@ public record ArchivedBlock(
   }
 
   public static ArchivedBlock read(ByteReader reader) {
-    int version = reader.readByte();
-    checkArgument(
-        version == FORMAT_VERSION,
-        "block record version must be %s, got %s",
-        FORMAT_VERSION,
-        version);
+    boolean isExtended = readVersion(reader) == EXTENDED_FORMAT_VERSION;
     boolean hasHead = reader.readBoolean();
-    Block block = readBlock(reader);
+    Block block = Block.readBody(reader, readHeaderFields(reader, isExtended));
     Optional<Head> head =
         hasHead
             ? Optional.of(
@@ -182,17 +287,21 @@ public record ArchivedBlock(
         head,
         readEntries(reader, block.header()),
         reader.readList(Limits.MAX_BATCH_SIZE, SignedProposal::read),
-        reader.readList(EpochTransition.MAX_CHANGE_COUNT, SnapshotChange::read));
+        reader.readList(EpochTransition.MAX_CHANGE_COUNT, SnapshotChange::read),
+        isExtended
+            ? reader.readList(Contradiction.MAX_COUNT_PER_BLOCK, Contradiction::read)
+            : List.of());
   }
 
-  /**
-   * Returns the offset of the body's first proposal, given the first {@link #MAX_PREFIX_BYTES} of
-   * an encoding.
-   */
-  public static int findProposalsOffset(byte[] prefix) {
-    ByteReader reader = skipToBody(prefix);
-    BlockBody.skipToProposals(reader);
-    return reader.getOffset();
+  private static int readVersion(ByteReader reader) {
+    int version = reader.readByte();
+    checkArgument(
+        version == FORMAT_VERSION || version == EXTENDED_FORMAT_VERSION,
+        "block record version must be %s or %s, got %s",
+        FORMAT_VERSION,
+        EXTENDED_FORMAT_VERSION,
+        version);
+    return version;
   }
 
   /** Decodes only the body of a valid encoding. */
@@ -212,19 +321,17 @@ public record ArchivedBlock(
     return reader;
   }
 
-  private static ByteReader skipHeader(byte[] encoding) {
+  static ByteReader skipHeader(byte[] encoding) {
     ByteReader reader = new ByteReader(encoding);
-    reader.skipFixed(2);
-    var _ = readHeaderFields(reader);
+    boolean isExtended = readVersion(reader) == EXTENDED_FORMAT_VERSION;
+    reader.skipFixed(1);
+    var _ = readHeaderFields(reader, isExtended);
     return reader;
   }
 
-  private static Block readBlock(ByteReader reader) {
-    return Block.readBody(reader, readHeaderFields(reader));
-  }
-
   /** Returns a function from the body hash to the header. */
-  private static Function<Digest, BlockHeader> readHeaderFields(ByteReader reader) {
+  private static Function<Digest, BlockHeader> readHeaderFields(
+      ByteReader reader, boolean isExtended) {
     long epoch = readNumber(reader);
     long view = readNumber(reader);
     long height = readNumber(reader);
@@ -239,6 +346,8 @@ public record ArchivedBlock(
     Digest stateHash = Digest.read(reader);
     Digest batchRoot = readOrDefault(reader, Digest::read, MerkleHashes.EMPTY_ROOT);
     Digest nextSnapshotHash = readOrDefault(reader, Digest::read, Digest.ZERO);
+    Optional<HeaderExtension> extension =
+        isExtended ? Optional.of(HeaderExtension.read(reader)) : Optional.empty();
     return bodyHash ->
         new BlockHeader(
             epoch,
@@ -256,7 +365,8 @@ public record ArchivedBlock(
             ledgerRoot,
             stateHash,
             nextSnapshotHash,
-            Digest.ZERO);
+            Digest.ZERO,
+            extension);
   }
 
   private static long readNumber(ByteReader reader) {

@@ -40,6 +40,9 @@ public interface LedgerArchive {
 
   Optional<Head> findLatestHead();
 
+  /** Returns the proofs of rules version 4. The receipts here are those of earlier versions. */
+  ProofArchive getProofs();
+
   /** Returns the ledger size of the latest head. */
   default long getLedgerSize() {
     return findLatestHead().map(head -> head.header().ledgerSize()).orElse(0L);

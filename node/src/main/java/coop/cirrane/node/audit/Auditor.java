@@ -20,6 +20,9 @@ import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.merkle.MerkleHashes;
+import coop.cirrane.core.range.ChoiceWords;
+import coop.cirrane.core.range.RangeChoices;
+import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.receipt.VerificationException;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.Batch;
@@ -27,10 +30,16 @@ import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.InvalidBlockException;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.archive.ArchivedBlock;
+import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.ledger.execution.StateMachine;
+import coop.cirrane.ledger.page.PageLayout;
+import coop.cirrane.ledger.page.PageView;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -173,7 +182,11 @@ public final class Auditor implements Closeable {
 
   @CanIgnoreReturnValue
   private static Block decodeBody(Block block) {
-    var _ = block.getBody();
+    if (ArchivedBlock.hasBodyOfParts(block)) {
+      var _ = block.getParts();
+    } else {
+      var _ = block.getBody();
+    }
     return block;
   }
 
@@ -196,8 +209,11 @@ public final class Auditor implements Closeable {
     Epoch epoch = executed.epoch();
     ArchivedBlock expected = ArchivedBlock.create(executed, head);
     onExecuted.accept(executed, expected);
-    countBallots(block.getBody());
-    ledger.commit(executed, head);
+    if (ledger.getFinalizedState() instanceof EngineState parent) {
+      countRecords(parent, expected.listRecords());
+    } else if (!block.hasParts()) {
+      countBallots(block.getBody());
+    }
     submitCheck(
         block.getBodyByteCount(),
         () -> {
@@ -212,6 +228,11 @@ public final class Auditor implements Closeable {
               "block %s lacks a valid finalization",
               height);
         });
+    if (!block.header().hasFormOf(executed.state().epoch().rulesVersion())) {
+      // After this commit, the ledger checks signatures by rules version 4.
+      checks.drain();
+    }
+    ledger.commit(executed, head);
     countContents(executed);
   }
 
@@ -258,6 +279,47 @@ public final class Auditor implements Closeable {
       leaf.choices()
           .forEachBallot(
               (position, _) -> lateBallotCount += batch.isDecided(position) ? signerCount : 0);
+    }
+  }
+
+  /** Like {@link #countBallots}, it counts the choices on the pages of the block's parent state. */
+  private void countRecords(EngineState parent, List<RangeRecord> records) {
+    Map<Long, WordMarks> marksByWordIndex = new HashMap<>();
+    for (RangeRecord record : records) {
+      long signerCount = record.attestation().listNodeIndexes(parent.epoch().snapshot()).length;
+      RangeChoices choices = record.choices();
+      for (int index = 0; index < choices.wordCount(); index++) {
+        WordMarks marks =
+            marksByWordIndex.computeIfAbsent(
+                choices.getWordIndex(index), wordIndex -> WordMarks.load(parent, wordIndex));
+        long ballots = ChoiceWords.markBallots(choices.getWord(index));
+        ballotCount += signerCount * Long.bitCount(ballots & marks.held);
+        lateBallotCount += signerCount * Long.bitCount(ballots & marks.decided);
+      }
+    }
+  }
+
+  /** The numbers of a word that have a page, and those of them that have an outcome. */
+  private record WordMarks(long held, long decided) {
+    static WordMarks load(EngineState state, long wordIndex) {
+      long held = 0;
+      long decided = 0;
+      long endNumber = (wordIndex + 1) * ChoiceWords.NUMBERS_PER_WORD;
+      for (long number = wordIndex * ChoiceWords.NUMBERS_PER_WORD; number < endNumber; ) {
+        PageView page = state.findPage(number).orElse(null);
+        if (page == null) {
+          break;
+        }
+        PageLayout layout = page.layout();
+        for (number = Math.max(number, layout.firstNumber());
+            number < endNumber && number <= layout.lastNumber();
+            number++) {
+          held |= ChoiceWords.getMark(number);
+          decided |=
+              page.isOpen((int) (number - layout.firstNumber())) ? 0 : ChoiceWords.getMark(number);
+        }
+      }
+      return new WordMarks(held, decided);
     }
   }
 

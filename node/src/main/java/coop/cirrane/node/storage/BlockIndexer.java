@@ -9,8 +9,10 @@ import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.ledger.DecidedProposal;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.archive.ArchivedBlock;
+import coop.cirrane.ledger.engine.BlockOutcome;
 import coop.cirrane.ledger.table.MerkleNode;
 import coop.cirrane.ledger.table.StateChange;
+import coop.cirrane.ledger.table.StateReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -23,6 +25,7 @@ final class BlockIndexer {
   static final int MIN_STORED_LEVEL = 5;
 
   private final BallotIndex ballotIndex = new BallotIndex();
+  private final RecordIndex.RowFactory recordRows = new RecordIndex.RowFactory();
   private final EntryTags.Factory tagFactory = new EntryTags.Factory();
 
   /**
@@ -32,8 +35,13 @@ final class BlockIndexer {
 
   private long postedChunk = -1;
 
-  List<StateChange> createRows(ArchivedBlock archived, ExecutedBlock executed) {
-    List<StateChange> rows = ballotIndex.createRows(executed);
+  List<StateChange> createRows(ArchivedBlock archived, ExecutedBlock executed, StateReader index) {
+    List<StateChange> rows = new ArrayList<>();
+    if (executed instanceof BlockOutcome outcome) {
+      rows.addAll(recordRows.createRows(outcome, index));
+    } else if (!archived.block().hasParts()) {
+      rows.addAll(ballotIndex.createRows(executed));
+    }
     archived.findTransition().ifPresent(transition -> rows.add(createRow(transition)));
     for (MerkleNode node : executed.merkleNodes()) {
       if (node.level() >= MIN_STORED_LEVEL) {

@@ -29,6 +29,8 @@ import coop.cirrane.ledger.archive.EntryFilter;
 import coop.cirrane.ledger.archive.EntryPage;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
+import coop.cirrane.ledger.archive.ProofArchive;
+import coop.cirrane.ledger.execution.StateMachine;
 import coop.cirrane.ledger.table.KeyValue;
 import coop.cirrane.node.disk.ScratchWriter;
 import java.util.ArrayList;
@@ -55,6 +57,8 @@ final class DiskLedgerArchive implements LedgerArchive {
   private final DiskLedgerStore store;
   private final Ledger ledger;
   private final BallotReader ballotReader;
+  private final ProofArchive proofs;
+  private final LatestValues latestValues;
 
   /** A carried batch has decisions in several epochs, each with its own ballots. */
   private record GroupKey(Digest openingHash, long epoch) {}
@@ -64,10 +68,17 @@ final class DiskLedgerArchive implements LedgerArchive {
       IntFunction<SignedProposal> getProposal,
       IntFunction<List<Digest>> proveInclusion) {}
 
-  DiskLedgerArchive(DiskLedgerStore store, Ledger ledger) {
+  DiskLedgerArchive(DiskLedgerStore store, StateMachine ledger) {
     this.store = store;
     this.ledger = ledger;
     ballotReader = new BallotReader(store);
+    proofs = new DiskProofArchive(store, ledger);
+    latestValues = new LatestValues(store, ledger);
+  }
+
+  @Override
+  public ProofArchive getProofs() {
+    return proofs;
   }
 
   @Override
@@ -189,13 +200,13 @@ final class DiskLedgerArchive implements LedgerArchive {
 
   @Override
   public Optional<KeyValue> findLatestValue(String type, String key) {
-    return KeyValue.find(store, type, key);
+    return latestValues.findValue(type, key);
   }
 
   @Override
   public void scanLatestValues(
       String type, String prefix, String fromKey, BiPredicate<String, KeyValue> visitor) {
-    KeyValue.scan(store, type, prefix, fromKey, visitor);
+    latestValues.scanValues(type, prefix, fromKey, visitor);
   }
 
   @Override
@@ -224,6 +235,12 @@ final class DiskLedgerArchive implements LedgerArchive {
 
   @Override
   public ChoiceVector readRecordedChoices(long ledgerIndex) {
+    if (ledgerIndex >= 0
+        && ledgerIndex < getLedgerSize()
+        && hasCount(new EntryReader(store).getEntry(ledgerIndex))) {
+      EntryBallots ballots = proofs.readBallots(ledgerIndex);
+      return ChoiceVector.create(ballots.counted().length(), ballots::getChoice);
+    }
     return createLateReader(ledgerIndex).getRecordedChoices();
   }
 
@@ -269,7 +286,9 @@ final class DiskLedgerArchive implements LedgerArchive {
     Map<Long, EntryBallots> ballotsByIndex = new HashMap<>();
     EntryReader reader = new EntryReader(store);
     for (Entry entry : entries) {
-      if (entry.content() instanceof Entry.Decision) {
+      if (hasCount(entry)) {
+        ballotsByIndex.put(entry.index(), proofs.readBallots(entry.index()));
+      } else if (entry.content() instanceof Entry.Decision) {
         LateBallotReader ballots = createLateReader(reader, entry);
         ballotsByIndex.put(
             entry.index(),
@@ -311,12 +330,7 @@ final class DiskLedgerArchive implements LedgerArchive {
     checkArgument(knownEpoch >= 0, "the known epoch must be >= 0, got %s", knownEpoch);
     EntryReader reader = new EntryReader(store);
     BlockHeader header = head.header();
-    if (!findLatestHead().equals(Optional.of(head))) {
-      checkLedgerSize(header.ledgerSize());
-      checkArgument(
-          reader.computeRoot(header.ledgerSize()).equals(header.ledgerRoot()),
-          "the head's ledger_root is not that of this ledger");
-    }
+    reader.checkHead(head);
     Map<GroupKey, List<Entry>> entriesByBatch = new LinkedHashMap<>();
     long firstEpoch = Math.min(knownEpoch, header.epoch());
     for (long ledgerIndex : ledgerIndexes.stream().sorted().toList()) {
@@ -372,7 +386,17 @@ final class DiskLedgerArchive implements LedgerArchive {
 
   @Override
   public void prepareReceipts(long height) {
-    ballotReader.prepareBallots(height);
+    store
+        .getBlocks()
+        .findRecent(height)
+        .ifPresent(
+            archived -> {
+              if (ArchivedBlock.hasBodyOfParts(archived.block())) {
+                store.getDecodedBlocks().getBlock(height);
+              } else {
+                ballotReader.prepareBallots(height);
+              }
+            });
   }
 
   @Override
@@ -391,6 +415,7 @@ final class DiskLedgerArchive implements LedgerArchive {
 
   void trimCaches() {
     ballotReader.trimCaches();
+    store.getDecodedBlocks().removeExpiredBlocks();
   }
 
   private BatchProofs getBatchProofs(EntryReader reader, Digest openingHash) {
@@ -413,7 +438,15 @@ final class DiskLedgerArchive implements LedgerArchive {
     Entry entry = reader.getEntry(ledgerIndex);
     checkArgument(
         entry.content() instanceof Entry.Decision, "entry %s is not a decision", ledgerIndex);
+    checkArgument(
+        !hasCount(entry),
+        "entry %s has rules version 4, whose proofs have another format",
+        ledgerIndex);
     return entry;
+  }
+
+  private static boolean hasCount(Entry entry) {
+    return entry.content() instanceof Entry.Decision decision && decision.count().isPresent();
   }
 
   private Snapshot getSnapshot(long epochNumber) {

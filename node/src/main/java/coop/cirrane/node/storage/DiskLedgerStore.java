@@ -19,6 +19,11 @@ import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.ledger.archive.DamagedBlockException;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
+import coop.cirrane.ledger.archive.ProposalBytes;
+import coop.cirrane.ledger.engine.BlockOutcome;
+import coop.cirrane.ledger.engine.HeaderLogStore;
+import coop.cirrane.ledger.table.MerkleNode;
 import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.ledger.table.StateReader;
 import coop.cirrane.ledger.table.StateSnapshot;
@@ -56,6 +61,9 @@ public final class DiskLedgerStore implements LedgerStore {
   private final DecisionCache decisions = new DecisionCache();
   private final RecentBatchIndex recentBatches = new RecentBatchIndex();
   private final MerkleNodeCache merkleNodes = new MerkleNodeCache();
+  private final MerkleNodeCache headerLogNodes = new MerkleNodeCache();
+  private final RecordIndex recordIndex;
+  private final DecodedBlockCache decodedBlocks = new DecodedBlockCache(this);
   private final BlockIndexer tipIndexer = new BlockIndexer();
   private final BlockIndexer backfillIndexer = new BlockIndexer();
   private final SegmentLog.Appender tipAppender;
@@ -84,6 +92,7 @@ public final class DiskLedgerStore implements LedgerStore {
     this.database = database;
     state = database.getReader(Table.STATE);
     index = database.getReader(Table.INDEX);
+    recordIndex = new RecordIndex(index);
     blocks = new BlockCache(log);
     refetchedBlocks = new RefetchedBlocks(log.getDirectory());
     byte[] storedManifest = index.getState(IndexKeys.MANIFEST);
@@ -146,11 +155,17 @@ public final class DiskLedgerStore implements LedgerStore {
       logWriter.execute(() -> writeLog(log::writeQueuedRecords));
     }
     blocks.addRecent(archived);
-    recentBatches.addBlock(executed);
+    if (executed instanceof BlockOutcome outcome) {
+      recordIndex.addRecent(outcome);
+      decodedBlocks.addHeader(archived.header());
+      headerLogNodes.putAll(outcome.headerLogNodes());
+    } else {
+      recentBatches.addBlock(executed);
+    }
     merkleNodes.putAll(executed.merkleNodes());
     write(
         executed.stateChanges(),
-        tipIndexer.createRows(archived, executed),
+        tipIndexer.createRows(archived, executed, index),
         manifest.withTip(archived.header(), head));
     recordReferences(executed.state());
   }
@@ -175,7 +190,7 @@ public final class DiskLedgerStore implements LedgerStore {
       writeLog(appender::seal);
       backfillAppender = null;
     }
-    write(executed.stateChanges(), backfillIndexer.createRows(archived, executed), next);
+    write(executed.stateChanges(), backfillIndexer.createRows(archived, executed, index), next);
     recordReferences(executed.state());
   }
 
@@ -356,17 +371,44 @@ public final class DiskLedgerStore implements LedgerStore {
   @Override
   public Optional<byte[]> findProposalBytes(long height, int offset, int byteCount) {
     try {
-      byte[] prefix =
-          manifest.holdsBlock(height)
-              ? log.readPart(height, 0, ArchivedBlock.MAX_PREFIX_BYTES)
-              : null;
-      return prefix == null
-          ? Optional.empty()
-          : Optional.ofNullable(
-              log.readPart(height, ArchivedBlock.findProposalsOffset(prefix) + offset, byteCount));
+      return manifest.holdsBlock(height)
+          ? Optional.of(
+              ProposalBytes.read(
+                  (start, length) -> readPart(height, start, length), offset, byteCount))
+          : Optional.empty();
     } catch (IOException | IllegalArgumentException e) {
       return Optional.empty();
     }
+  }
+
+  private byte[] readPart(long height, int offset, int byteCount) throws IOException {
+    byte[] part = log.readPart(height, offset, byteCount);
+    if (part == null) {
+      throw new IOException("the log lacks block " + height);
+    }
+    return part;
+  }
+
+  /** Returns the page of a proposal number, or throws like {@link LedgerArchive}. */
+  RecordIndex.Opening getOpening(long number) {
+    boolean wasComplete = manifest.getLastMissing().height() == 0;
+    Optional<RecordIndex.Opening> opening = recordIndex.findOpening(number);
+    if (opening.isPresent()) {
+      return opening.get();
+    }
+    throw wasComplete && manifest.getLastMissing().height() == 0
+        ? new IllegalArgumentException("no proposal has the number " + number)
+        : new HistoryUnavailableException(
+            "this node holds no block that opened proposal number " + number);
+  }
+
+  Digest getHeaderLogNode(int level, long nodeIndex) {
+    Digest hash = headerLogNodes.find(level, nodeIndex);
+    if (hash == null) {
+      hash = new HeaderLogStore(state).getNode(level, nodeIndex);
+      headerLogNodes.putAll(List.of(new MerkleNode(level, nodeIndex, hash)));
+    }
+    return hash;
   }
 
   Optional<ArchivedBlock> findArchivedBlock(long height) {
@@ -498,6 +540,19 @@ public final class DiskLedgerStore implements LedgerStore {
 
   RecentBatchIndex getRecentBatches() {
     return recentBatches;
+  }
+
+  RecordIndex getRecordIndex() {
+    return recordIndex;
+  }
+
+  DecodedBlockCache getDecodedBlocks() {
+    return decodedBlocks;
+  }
+
+  /** Throws the failure of an earlier write, if there was one. */
+  void checkUsable() {
+    database.checkUsable();
   }
 
   MerkleNodeCache getMerkleNodes() {

@@ -1,9 +1,14 @@
 package coop.cirrane.node.storage;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.merkle.MerkleHashes;
 import coop.cirrane.core.merkle.MerkleNodeSource;
+import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.AddedBallots;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.ledger.archive.DamagedBlockException;
@@ -21,6 +26,7 @@ final class EntryReader implements MerkleNodeSource {
   private final DiskLedgerStore store;
   private @Nullable ArchivedBlock entryBlock;
   private @Nullable ArchivedBlock openingBlock;
+  private RecordIndex.@Nullable Opening page;
 
   EntryReader(DiskLedgerStore store) {
     this.store = store;
@@ -127,21 +133,42 @@ final class EntryReader implements MerkleNodeSource {
     Entry entry = archived.getEntry(ledgerIndex);
     return switch (entry.content()) {
       case Entry.Decision decision ->
-          new EntryDetails(
-              entry,
-              Optional.of(getOpeningBlock(decision.openingHash()).getProposal(decision.position())),
-              Optional.empty());
+          new EntryDetails(entry, Optional.of(getProposal(decision)), Optional.empty());
       case Entry.Offense _, Entry.Conflict _ ->
           new EntryDetails(
               entry,
               Optional.empty(),
-              archived.block().getBody().evidence().stream()
-                  .filter(
-                      evidence ->
-                          evidence.computeHash().equals(entry.findEvidenceHash().orElseThrow()))
-                  .findFirst());
+              archived.findEvidence(entry.findEvidenceHash().orElseThrow()));
       case Entry.EpochChange _ -> new EntryDetails(entry, Optional.empty(), Optional.empty());
     };
+  }
+
+  private SignedProposal getProposal(Entry.Decision decision) {
+    if (decision.count().isEmpty()) {
+      return getOpeningBlock(decision.openingHash()).getProposal(decision.position());
+    }
+    long number = decision.count().get().proposalNumber();
+    if (page == null || page.firstNumber() != number - decision.position()) {
+      page = store.getOpening(number);
+    }
+    return store.getDecodedBlocks().getBlock(page.height()).getProposal(decision.position());
+  }
+
+  /** Throws {@link IllegalArgumentException} unless {@code head} has a root of this ledger. */
+  void checkHead(Head head) {
+    Optional<Head> latest = store.findLatestHead();
+    if (!latest.equals(Optional.of(head))) {
+      BlockHeader header = head.header();
+      long ledgerSize = latest.map(found -> found.header().ledgerSize()).orElse(0L);
+      checkArgument(
+          header.ledgerSize() <= ledgerSize,
+          "ledger_size must be <= %s, got %s",
+          ledgerSize,
+          header.ledgerSize());
+      checkArgument(
+          computeRoot(header.ledgerSize()).equals(header.ledgerRoot()),
+          "the head's ledger_root is not that of this ledger");
+    }
   }
 
   ArchivedBlock getOpeningBlock(Digest openingHash) {

@@ -132,6 +132,9 @@ final class HistoryPruner {
                 new MerkleNode(level, nodeCount - 1, reader.getNode(level, nodeCount - 1))));
       }
     }
+    store
+        .findArchivedBlock(height)
+        .ifPresent(archived -> rows.addAll(RecordIndex.listDeletions(archived.header())));
     store.writeIndex(rows, current -> current.withPruned(new Position(height, ledgerSize)));
     storage.getDatabase().flush(true);
     LOG.info("Pruning the blocks up to {} and the entries before {}", height, ledgerSize);
@@ -165,7 +168,10 @@ final class HistoryPruner {
   }
 
   private void deleteRows(ArchivedBlock archived) {
-    List<byte[]> keys = BallotIndex.listKeys(archived.block());
+    List<byte[]> keys =
+        ArchivedBlock.hasBodyOfParts(archived.block())
+            ? new ArrayList<>()
+            : BallotIndex.listKeys(archived.block());
     for (Entry entry : archived.entries()) {
       if (entry.content() instanceof Entry.Decision decision) {
         keys.add(IndexKeys.forProposal(decision.proposalId()));

@@ -62,6 +62,25 @@ final class IndexKeys {
     return createKey('U', kind.ordinal(), height);
   }
 
+  /** Names a page of rules version 4, so that a scan from any of its numbers finds it. */
+  static byte[] forPage(long lastNumber) {
+    return createKey('Q', lastNumber);
+  }
+
+  static byte[] forCarriedPage(long openingHeight) {
+    return createKey('K', openingHeight);
+  }
+
+  /** Names the runs of numbers of the pages on which a block records a ballot. */
+  static byte[] forVotedRuns(long height) {
+    return createKey('G', height);
+  }
+
+  /** Names a window of blocks with a ballot on a page that starts in a bucket of numbers. */
+  static byte[] forVotedBucket(long bucket, long window) {
+    return createKey('W', bucket, window);
+  }
+
   static byte[] forMerkleNode(int level, long index) {
     return createKey('N', level, index);
   }

@@ -6,6 +6,7 @@ import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.InvalidBlockException;
+import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.execution.StateMachine;
@@ -25,6 +26,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,7 +78,7 @@ public final class LedgerStorage implements Closeable {
       RocksDatabase rocksDatabase,
       SegmentLog log,
       Genesis genesis,
-      SignatureScheme scheme,
+      Function<LedgerStore, StateMachine> createLedger,
       Consumer<StorageException> onFailure)
       throws IOException {
     this.rocksDatabase = rocksDatabase;
@@ -90,7 +92,7 @@ public final class LedgerStorage implements Closeable {
             database,
             flushThread,
             () -> requestRebuild(log.getDirectory().resolveSibling(INDEX_DIRECTORY)));
-    ledger = new StateMachine(genesis, scheme, store);
+    ledger = createLedger.apply(store);
     archive = new DiskLedgerArchive(store, ledger);
     store.recordReferences(ledger.getFinalizedState());
     replayLog();
@@ -120,6 +122,21 @@ public final class LedgerStorage implements Closeable {
       Consumer<StorageException> onFailure,
       int maxSegmentByteCount)
       throws IOException {
+    return open(
+        dataDirectory,
+        genesis,
+        onFailure,
+        maxSegmentByteCount,
+        store -> new StateMachine(genesis, scheme, store));
+  }
+
+  static LedgerStorage open(
+      Path dataDirectory,
+      Genesis genesis,
+      Consumer<StorageException> onFailure,
+      int maxSegmentByteCount,
+      Function<LedgerStore, StateMachine> createLedger)
+      throws IOException {
     Path indexDirectory = dataDirectory.resolve(INDEX_DIRECTORY);
     RocksDatabase rocksDatabase = openIndex(indexDirectory, onFailure);
     SegmentLog log = null;
@@ -127,7 +144,8 @@ public final class LedgerStorage implements Closeable {
       log = new SegmentLog(dataDirectory.resolve(SEGMENTS_DIRECTORY), maxSegmentByteCount);
       DurableFiles.sync(dataDirectory);
       log.restoreLastPage();
-      LedgerStorage storage = new LedgerStorage(rocksDatabase, log, genesis, scheme, onFailure);
+      LedgerStorage storage =
+          new LedgerStorage(rocksDatabase, log, genesis, createLedger, onFailure);
       storage.flushThread.scheduleWithFixedDelay(
           storage::flushPeriodically,
           FLUSH_INTERVAL.toMillis(),

@@ -152,6 +152,7 @@ record RepairFetcher(
     return isOnChain(archived, child)
         && hasAuthenticEntries(proved)
         && hasAuthenticBatch(archived)
+        && archived.hasAuthenticContradictions()
         && hasAuthenticChanges(archived);
   }
 
@@ -210,7 +211,7 @@ record RepairFetcher(
   }
 
   private boolean hasAuthenticBatch(ArchivedBlock archived) {
-    return archived.carriedProposals().size() == archived.block().getBody().carryOverCount()
+    return archived.carriedProposals().size() == ArchivedBlock.getCarryOverCount(archived.block())
         && archived.buildBatchTree().computeRoot().equals(archived.header().batchRoot())
         && SignedProposal.verifyAll(
             scheme, storage.getStore().getManifest().ledgerId(), archived.carriedProposals());

@@ -7,7 +7,6 @@ import coop.cirrane.node.storage.segment.SegmentLog;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.NavigableSet;
-import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -73,13 +72,6 @@ record SegmentCompactor(LedgerStorage storage) {
   }
 
   private static ArchivedBlock removeHead(ArchivedBlock archived) {
-    return archived.header().closesEpoch()
-        ? archived
-        : new ArchivedBlock(
-            archived.block(),
-            Optional.empty(),
-            archived.entries(),
-            archived.carriedProposals(),
-            archived.snapshotChanges());
+    return archived.header().closesEpoch() ? archived : archived.withoutHead();
   }
 }

@@ -32,6 +32,7 @@ import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.InvalidBlockException;
 import coop.cirrane.ledger.Ledger;
+import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.archive.EntryDetails;
@@ -340,14 +341,19 @@ public final class SampleLedger {
 
   /** Moves {@code storage} to the chain's tip without its history. */
   void importCheckpoint(LedgerStorage storage) throws CheckpointException {
-    try (CheckpointExport export = CheckpointExport.open(chain.store()).orElseThrow()) {
+    importCheckpoint(chain.store(), storage);
+  }
+
+  static void importCheckpoint(LedgerStore source, LedgerStorage storage)
+      throws CheckpointException {
+    try (CheckpointExport export = CheckpointExport.open(source).orElseThrow()) {
       CheckpointImport.importCheckpoint(
           storage.getLedger(),
           export.getOffer(),
           new CheckpointSource() {
             @Override
             public List<EpochTransition> fetchTransitions(long fromEpoch) {
-              return List.of(chain.store().findTransition(fromEpoch).orElseThrow());
+              return List.of(source.findTransition(fromEpoch).orElseThrow());
             }
 
             @Override

@@ -1,0 +1,160 @@
+package coop.cirrane.node.storage;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.ledger.InMemoryLedgerStore;
+import coop.cirrane.ledger.LedgerStore;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
+import coop.cirrane.ledger.archive.LedgerArchive;
+import coop.cirrane.ledger.checkpoint.HistoryBackfill;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Pruning, compaction, repair and the backfill of a chain of rules version 4. */
+class RecordHistoryTest {
+  @TempDir private Path directory;
+
+  private static RandomLedger createLedger(boolean isUpgraded, int blockCount) {
+    return isUpgraded
+        ? RandomLedger.createUpgraded(11, 20, blockCount)
+        : RandomLedger.create(12, blockCount);
+  }
+
+  private static int countRows(LedgerStorage storage, char prefix) {
+    List<byte[]> keys = new ArrayList<>();
+    storage
+        .getStore()
+        .getIndex()
+        .scanState(
+            new byte[] {(byte) prefix},
+            new byte[] {(byte) (prefix + 1)},
+            (key, _) -> keys.add(key));
+    return keys.size();
+  }
+
+  @ParameterizedTest(name = "isUpgraded={0}")
+  @ValueSource(booleans = {false, true})
+  void provesTheEntriesThatPruningKeeps(boolean isUpgraded) throws IOException {
+    RandomLedger ledger = createLedger(isUpgraded, 300);
+    ledger.getChain().advanceTime(100_000);
+    ledger.addBlocks(80);
+    Path data = directory.resolve("data");
+    try (LedgerStorage peer = ledger.openFilledStorage(directory.resolve("peer"));
+        LedgerStorage storage = ledger.openFilledStorage(data);
+        StorageMaintenance maintenance =
+            TestRepairs.createMaintenance(storage, ledger.getNetwork().scheme(), peer)) {
+      maintenance.getPruner().pruneBefore(ledger.getChain().getTimeMs());
+      assertTrue(storage.getArchive().getFirstHeldIndex() > 0);
+      for (char prefix : new char[] {'G', 'Q', 'W'}) {
+        assertTrue(countRows(storage, prefix) < countRows(peer, prefix), "rows " + prefix);
+      }
+      assertEquals(0, countRows(storage, 'K'));
+      ledger.assertComplete(storage);
+      assertThrows(
+          HistoryUnavailableException.class,
+          () -> storage.getArchive().getProofs().findCountedRecord(1, 0, 1));
+    }
+    try (LedgerStorage storage = ledger.openStorage(data)) {
+      ledger.assertComplete(storage);
+    }
+  }
+
+  @ParameterizedTest(name = "isUpgraded={0}")
+  @ValueSource(booleans = {false, true})
+  void keepsTheEvidenceThroughRepairAndCompaction(boolean isUpgraded) throws IOException {
+    RandomLedger ledger = createLedger(isUpgraded, 70);
+    // Only a file of small blocks is worth compacting.
+    IntStream.range(0, 20).forEach(_ -> ledger.getChain().commitEmptyBlock());
+    ledger.addKeyConflict();
+    IntStream.range(0, 30).forEach(_ -> ledger.getChain().commitEmptyBlock());
+    Path data = directory.resolve("data");
+    ledger.openFilledStorage(data).close();
+    try (LedgerStorage peer = ledger.openFilledStorage(directory.resolve("peer"));
+        LedgerStorage storage = ledger.openStorage(data);
+        StorageMaintenance maintenance =
+            TestRepairs.createMaintenance(storage, ledger.getNetwork().scheme(), peer)) {
+      List<Path> files = TestFiles.listSegments(data);
+      for (Path file : files.subList(0, files.size() - 1)) {
+        Files.write(file, new byte[0]);
+      }
+      long height = 1;
+      do {
+        height = maintenance.getScrubber().scrubSegment(height);
+      } while (height != 1);
+      assertTrue(maintenance.getScrubber().getRepairedBlockCount() > 60);
+      for (long firstHeight : storage.getLog().listFirstHeights()) {
+        new SegmentCompactor(storage).compactSegment(firstHeight);
+      }
+    }
+    try (LedgerStorage storage = ledger.openStorage(data)) {
+      assertTrue(
+          LongStream.rangeClosed(1, ledger.getHeight())
+              .mapToObj(height -> storage.getStore().findArchivedBlock(height).orElseThrow())
+              .anyMatch(block -> block.head().isEmpty() && !block.contradictions().isEmpty()));
+      ledger.assertComplete(storage);
+    }
+  }
+
+  @ParameterizedTest(name = "isUpgraded={0}")
+  @ValueSource(booleans = {false, true})
+  void refusesWhatAGapCouldChangeAndProvesAllAfterTheBackfill(boolean isUpgraded) throws Exception {
+    RandomLedger ledger = createLedger(isUpgraded, 90);
+    InMemoryLedgerStore source = ledger.getChain().store();
+    try (LedgerStorage storage = ledger.openStorage(directory)) {
+      SampleLedger.importCheckpoint(source, storage);
+      ledger.addBlocks(30);
+      ledger.copyBlocks(storage.getLedger(), ledger.getHeight());
+      backfill(source, storage, 40);
+      LedgerArchive archive = storage.getArchive();
+      Head head = archive.findLatestHead().orElseThrow();
+      Entry beforeGap =
+          source.listEntries().stream()
+              .filter(
+                  entry ->
+                      entry.content() instanceof Entry.Decision decision
+                          && decision.count().isPresent()
+                          && decision.outcome() == Outcome.PASSED
+                          && ledger.getProposal(decision.proposalId()).proposal().deadlineMs()
+                              > ledger.getChain().getHeader(41).timestampMs())
+              .findFirst()
+              .orElseThrow();
+      assertTrue(archive.readEntryDetails(beforeGap.index(), 1).getFirst().proposal().isPresent());
+      long number = ((Entry.Decision) beforeGap.content()).count().orElseThrow().proposalNumber();
+      assertThrows(
+          HistoryUnavailableException.class,
+          () -> archive.getProofs().findCountedRecord(number, 1_000, head.header().epoch()));
+    }
+    try (LedgerStorage storage = ledger.openStorage(directory)) {
+      backfill(source, storage, Long.MAX_VALUE);
+      assertEquals(0, storage.getArchive().getFirstHeldIndex());
+      ledger.assertComplete(storage);
+    }
+  }
+
+  private static void backfill(LedgerStore source, LedgerStorage storage, long lastHeight) {
+    HistoryBackfill backfill =
+        HistoryBackfill.open(storage.getLedger(), storage.getStore()::backfill).orElseThrow();
+    while (!backfill.isComplete() && backfill.getHeight() < lastHeight) {
+      while (backfill.countMissingHeaders() > 0) {
+        Block block = source.findBlock(backfill.getNextHeaderHeight()).orElseThrow();
+        assertTrue(backfill.applyHeaders(List.of(block.header())));
+      }
+      assertTrue(
+          backfill.applySegment(source.readChain(backfill.getHeight() + 1, 0, 1).orElseThrow()));
+    }
+  }
+}
