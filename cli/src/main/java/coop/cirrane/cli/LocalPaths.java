@@ -8,7 +8,7 @@ import picocli.CommandLine.TypeConversionException;
 final class LocalPaths {
   /** A URL or HOST:PATH. The colon of a time, as in backup-12:30, is neither. */
   private static final Pattern REMOTE_LOCATION =
-      Pattern.compile("[^/:]+:(?!(?<=[0-9]:)[0-5][0-9](?![0-9]))");
+      Pattern.compile("[^/:]+:(?!(?<=(?:^|[-_ T])[0-2][0-9]:)[0-5][0-9](?![0-9]))");
 
   private LocalPaths() {}
 

@@ -18,6 +18,9 @@ class ArgumentsTest {
         "user@nas:2027/backup",
         "10.0.0.5:2027",
         "nas:01",
+        "nas1:20/backup",
+        "nas12:01-backups",
+        "10.0.0.15:22/backups",
         "C:\\backup",
         "~/backup",
         "-"
@@ -37,7 +40,15 @@ class ArgumentsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"./s3:/weights", "weights-2027-04-01T12:30:00", "a/b:c", "~weights"})
+  @ValueSource(
+      strings = {
+        "./s3:/weights",
+        "weights-2027-04-01T12:30:00",
+        "weights-12:30",
+        "12:30",
+        "a/b:c",
+        "~weights"
+      })
   void acceptsALocalPathWithAColonOrATilde(String path) {
     runCommand("weights", "analyze", path).assertBadInput("no such file");
   }
