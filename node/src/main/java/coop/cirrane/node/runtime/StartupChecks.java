@@ -3,6 +3,8 @@ package coop.cirrane.node.runtime;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.epoch.RulesVersion;
+import coop.cirrane.core.epoch.UnsupportedRulesException;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.node.disk.DataDirectory;
 import coop.cirrane.node.disk.DurableFiles;
@@ -39,6 +41,9 @@ public final class StartupChecks {
    */
   public static void checkGenesis(DataDirectory directory, Genesis genesis, SignatureScheme scheme)
       throws IOException {
+    if (genesis.snapshot().rulesVersion() > RulesVersion.LATEST) {
+      throw new UnsupportedRulesException(0, genesis.snapshot().rulesVersion());
+    }
     Path file = directory.getLedgerIdFile();
     String ledgerId = genesis.ledgerId().toHex();
     List<String> expectedLines = List.of(ledgerId, FORMAT_LINE);

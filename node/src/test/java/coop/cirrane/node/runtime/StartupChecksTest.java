@@ -4,6 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import coop.cirrane.core.epoch.RulesVersion;
+import coop.cirrane.core.epoch.UnsupportedRulesException;
+import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.node.disk.DataDirectory;
 import coop.cirrane.node.storage.SampleLedger;
 import coop.cirrane.node.storage.TestFiles;
@@ -37,6 +40,18 @@ class StartupChecksTest {
       assertEquals(
           sample.genesis().ledgerId().toHex(),
           Files.readAllLines(directory.getLedgerIdFile()).getFirst());
+    }
+  }
+
+  @Test
+  void aGenesisOfALaterRulesVersionIsRefused(@TempDir Path root) throws IOException {
+    TestNetwork network =
+        TestNetwork.createModelled(1, 1, 1, 1).withRulesVersion(RulesVersion.LATEST + 1);
+    try (DataDirectory directory = DataDirectory.lock(root)) {
+      assertThrows(
+          UnsupportedRulesException.class,
+          () -> StartupChecks.checkGenesis(directory, network.genesis(), network.scheme()));
+      assertFalse(Files.exists(directory.getLedgerIdFile()));
     }
   }
 
