@@ -40,3 +40,12 @@ Blame for two records depends on whether a fence lies between their anchors, how
 | The last 1,024 | An offender flushes them in minutes |
 | A Merkle log per voter, with a proof in the evidence | The offender invalidates each proof with a further fence |
 | **One row per fence, and one fence in 5 s** | Chosen. A faulty node can add 6 million rows a year, in plain sight. |
+
+## How the rules are tested
+
+`RandomChainTest` compares the engine with a plain model of one map per proposal, through restarts, abandoned blocks and tiny caches. At first it ran only below the bounds on work, and passed at once.
+Mutation testing then showed that deleting the repeat of a sweep, the queue flags or the follower's checks failed no test. It now also runs with bounds of one or two turns per block, and requires that
+a proposal which could be decided has a turn pending. `TurnOrderTest` and `BlockValidityTest` cover the interleavings and limits that it still missed.
+
+Of 134 mutants of the scheduler, its cursors and the resolution of records, about 20 survive. By reading, they change speed or the work that is charged, and so the hashes, but no outcome. A recorded chain
+must pin those once the format is final.

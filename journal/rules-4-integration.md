@@ -1,0 +1,34 @@
+# Bringing rules version 4 to real nodes
+
+## Beside the old path, not on a branch
+
+| Option | Remark |
+| --- | --- |
+| Replace the ballot path on a branch | `consensus` would not compile until the caster, the pool and the dissemination were all done, and nothing above it could be tested |
+| Finish each part as a library, then wire them at once | Parts that have never met need rework |
+| **Select the path by the epoch's rules version** | Chosen. The ledger must execute old blocks behind the same interface anyway, and every test of version 3 keeps running. |
+
+The price is two paths for a while. `BatchState`, `BatchEffects`, `LegacyInputPipeline` and the old inputs of `BlockBuilder` exist only for that, and go with the old path.
+
+## What runs
+
+The simulator runs a version 4 genesis and the upgrade by consent. `StartupChecks` refuses such a genesis on a real node, which would start and never vote.
+
+| Simulated, p50 and p99 in ms | Version 3 | Version 4 |
+| --- | --- | --- |
+| 126 nodes, 3,000/s | 230, 294 | 248, 303 |
+| 126 nodes, 7/s | 164, 208 | 161, 216 |
+| 64 nodes, delayed votes | 137, 212 | 144, 247 |
+
+So it is no faster yet. The simulator charges nothing for the search of history that version 4 removes.
+
+## What a real node still lacks
+
+| Part | Gap |
+| --- | --- |
+| Signer | `LocalSigner` and `RemoteSigner` refuse ballot requests; `JournaledSigners` is not connected. The node and its signer must share one `CachingSignatureScheme`. |
+| Policy | `PolicyEngine` defers every page. Manual votes must keep `recorded_choice`. After a checkpoint a decided page has no proposals until the backfill. |
+| API, client, explorer | No route serves the new receipts, tallies or value proofs, and `cirrane verify` reads no value proof. The explorer and the dispatchers take no trusted head. |
+| Evidence | No node keeps or forwards another's record, or submits a pair. Consensus votes have no table on disk, and nullifications are not stored. |
+| Upgrade | Nothing calls `Replica.consentToUpgrade`, and `status` shows no missing weight. It was not run under random faults. By reading, the searches of closed epochs can call `Block.getBody` on a body of parts. |
+| Tests | No recorded chain pins the hashes of version 4. The caster was not run after a checkpoint. `bin/mutation-test core` lists no reasons for the new verifier's survivors. |
