@@ -4,6 +4,7 @@ import coop.cirrane.core.block.Block;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.SnapshotChange;
+import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.ledger.table.MerkleNode;
 import coop.cirrane.ledger.table.StateChange;
 import java.util.List;
@@ -22,6 +23,11 @@ public interface ExecutedBlock extends BatchEffects {
 
   /** Returns the decisions among {@link #entries}, in order. */
   List<DecidedProposal> decisions();
+
+  /** Returns the evidence of entries that is no input. Rules versions 1 to 3 derive none. */
+  default List<Evidence> listDerivedEvidence() {
+    return List.of();
+  }
 
   /** Returns the subtrees that the entries complete, the leaves included, in post-order. */
   List<MerkleNode> merkleNodes();

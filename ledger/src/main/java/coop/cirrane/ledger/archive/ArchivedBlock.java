@@ -24,7 +24,6 @@ import coop.cirrane.core.merkle.MerkleTree;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.ledger.ExecutedBlock;
-import coop.cirrane.ledger.engine.BlockOutcome;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -91,9 +90,7 @@ public record ArchivedBlock(
         executed.entries(),
         carriedProposals,
         executed.snapshotChanges(),
-        executed instanceof BlockOutcome outcome
-            ? Contradiction.listAll(outcome.block(), outcome.evidence())
-            : List.of());
+        Contradiction.listAll(executed.block(), executed.listDerivedEvidence()));
   }
 
   /** Returns how many {@link #carriedProposals} a block has. */

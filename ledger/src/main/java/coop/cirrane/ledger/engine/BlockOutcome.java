@@ -39,6 +39,11 @@ public record BlockOutcome(
     List<SnapshotChange> snapshotChanges,
     List<StateChange> stateChanges)
     implements ExecutedBlock {
+  @Override
+  public List<Evidence> listDerivedEvidence() {
+    return evidence.stream().filter(Evidence.OfContradiction.class::isInstance).toList();
+  }
+
   BlockOutcome addStateChanges(List<StateChange> changes) {
     return new BlockOutcome(
         block,
