@@ -78,3 +78,8 @@ orphan nor in the repaired file. A start now stops if it needs the copy and seve
 `DurableLogTest` runs against every `LogType` and knows no format. Its injector fails a page, a folio, a folio once, or a folio also for `O_DIRECT`.
 On `12e01976`, 42 of its 55 cases failed, among them each bug of the first table. That count overstates the old bugs: several cases tear every page that an append changed,
 and the old code wrote a log and its copy one after the other. `LegacyLogTest` opens files that `12e01976` wrote, intact, torn and with read errors.
+
+## An external check that no longer reached its case
+
+The reproduction of an unreadable segment sector stopped at two preconditions. It counts the files in `segments/`, which now also holds `synced-height`. And its library fails only `read`, so the
+retry with `O_DIRECT` and `pread` got the true bytes, and the node answered correctly at once. A copy that counts only segment files and also fails `pread` passes both of its checks.
