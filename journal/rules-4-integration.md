@@ -29,6 +29,8 @@ So it is no faster yet. The simulator charges nothing for the search of history 
 | Signer | `LocalSigner` and `RemoteSigner` refuse ballot requests; `JournaledSigners` is not connected. The node and its signer must share one `CachingSignatureScheme`. |
 | Policy | `PolicyEngine` defers every page. Manual votes must keep `recorded_choice`. After a checkpoint a decided page has no proposals until the backfill. |
 | API, client, explorer | No route serves the new receipts, tallies or value proofs, and `cirrane verify` reads no value proof. The explorer and the dispatchers take no trusted head. |
+| Readers of the archive | `NodeMonitor` and `SubmissionStore` call `getBody`. `ReplicaAccess` uses `KeyValue.find`, which reports a version 4 value as absent; it needs `findLatestValue`. `Subscriptions` prepares no version 4 receipts, and a pruned node cannot fetch one from a peer. CSV export with `--ballots` was not checked against the weight epoch. |
+| Archive | The cost of receipts under delayed votes is unknown: the benchmark did not end within 170 s. The 64 MiB of `DecodedBlockCache` may be too small. The header log is never pruned, one receipt's memory has no bound of its own, and no test restores an upgraded chain. |
 | Evidence | No node keeps or forwards another's record, or submits a pair. Consensus votes have no table on disk, and nullifications are not stored. |
 | Upgrade | Nothing calls `Replica.consentToUpgrade`, and `status` shows no missing weight. It was not run under random faults. By reading, the searches of closed epochs can call `Block.getBody` on a body of parts. |
 | Tests | No recorded chain pins the hashes of version 4. The caster was not run after a checkpoint. `bin/mutation-test core` lists no reasons for the new verifier's survivors. |
