@@ -15,15 +15,12 @@ public final class RulesVersion {
 
   /**
    * Gives proposals and voters permanent numbers, so that a ballot is signed once, and extends the
-   * header with the header log and the value map. Nodes do not run it yet.
+   * header with the header log and the value map.
    */
   public static final int FOURTH = 4;
 
-  /** The highest version that this software's nodes run. New ledgers start with it. */
-  public static final int LATEST = THIRD;
-
-  /** The highest version whose proofs this software verifies. */
-  public static final int LATEST_VERIFIED = FOURTH;
+  /** The highest version that this software implements. New ledgers start with it. */
+  public static final int LATEST = FOURTH;
 
   /** The highest version that a snapshot can name. */
   public static final int MAX = 127;

@@ -94,7 +94,7 @@ final class EpochChainVerifier {
   }
 
   private static void checkRulesVersion(Epoch epoch) {
-    if (epoch.rulesVersion() > RulesVersion.LATEST_VERIFIED) {
+    if (epoch.rulesVersion() > RulesVersion.LATEST) {
       throw new UnsupportedRulesException(epoch.number(), epoch.rulesVersion());
     }
   }

@@ -124,7 +124,7 @@ class EpochChainTest {
   void anEpochOfALaterRulesVersionGetsNoVerdict() {
     Epoch later =
         createNextEpoch(
-            first, new SnapshotChange.SetRulesVersion(RulesVersion.LATEST_VERIFIED + 1));
+            first, new SnapshotChange.SetRulesVersion(RulesVersion.LATEST + 1));
     Head head = signHead(later);
 
     assertThrows(

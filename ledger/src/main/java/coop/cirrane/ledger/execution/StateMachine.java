@@ -42,16 +42,9 @@ public final class StateMachine implements Ledger {
   private volatile Rules rules;
   private volatile ChoiceConflictFinder conflictFinder;
 
-  /**
-   * Loads the finalized state from {@code store}, which is empty for a new ledger. Only a genesis
-   * selects rules version 4.
-   */
+  /** Loads the finalized state from {@code store}, which is empty for a new ledger. */
   public StateMachine(Genesis genesis, SignatureScheme scheme, LedgerStore store) {
-    this(
-        genesis,
-        scheme,
-        store,
-        Math.clamp(genesis.snapshot().rulesVersion(), RulesVersion.LATEST, RulesVersion.FOURTH));
+    this(genesis, scheme, store, RulesVersion.LATEST);
   }
 
   /** Acts as the release whose highest rules version is {@code latestRulesVersion}. */
