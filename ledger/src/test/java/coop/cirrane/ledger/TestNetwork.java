@@ -12,6 +12,7 @@ import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Attestation;
+import coop.cirrane.core.epoch.Charter;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.MemberInfo;
@@ -19,6 +20,7 @@ import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.NodeSet;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.Quotas;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.epoch.SnapshotChange;
 import coop.cirrane.core.proposal.KeyChange;
@@ -42,6 +44,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -49,6 +52,8 @@ import java.util.stream.IntStream;
 /**
  * A genesis with all of its private keys, which follow from the node and member IDs. Node i is
  * {@code getNodeId(i)}, so IDs sort in index order; it belongs to member i modulo the member count.
+ * The genesis has rules version 3, whose history {@link TestChain} builds; see {@link
+ * #withRulesVersion}.
  */
 public final class TestNetwork {
   /** A type with threshold 80 and no effect on the snapshot. */
@@ -92,7 +97,9 @@ public final class TestNetwork {
             .toList();
     List<ProposalType> types = new ArrayList<>(ProposalType.DEFAULTS);
     types.add(new ProposalType(CHARTER_TYPE, 80));
-    genesis = new Genesis("test", commitQuorumPercent, types, new Snapshot(0, members, nodes));
+    Snapshot snapshot =
+        new Snapshot(RulesVersion.THIRD, 0, members, nodes, Optional.of(Charter.DEFAULT));
+    genesis = new Genesis("test", commitQuorumPercent, types, snapshot);
   }
 
   private TestNetwork(SignatureScheme scheme, Genesis genesis) {
