@@ -123,8 +123,7 @@ class EpochChainTest {
   @Test
   void anEpochOfALaterRulesVersionGetsNoVerdict() {
     Epoch later =
-        createNextEpoch(
-            first, new SnapshotChange.SetRulesVersion(RulesVersion.LATEST + 1));
+        createNextEpoch(first, new SnapshotChange.SetRulesVersion(RulesVersion.LATEST + 1));
     Head head = signHead(later);
 
     assertThrows(
