@@ -204,13 +204,14 @@ class CheckpointTest {
 
   @Test
   void installsNoCheckpointOfALaterRulesVersion() {
-    chain.installRelease(RulesVersion.LATEST + 1);
-    String value = "{\"rules_version\":" + (RulesVersion.LATEST + 1) + "}";
-    chain.approveProposals(
-        chain.createProposal(ProposalType.CHARTER_CHANGE, "rules_version", value));
     chain.commitEmptyBlock();
-    chain.commitEmptyBlock();
-    assertThrows(UnsupportedRulesException.class, () -> new DirectSource().importInto(store));
+    StateMachine earlierRelease =
+        new StateMachine(
+            chain.network().genesis(), chain.network().scheme(), store, RulesVersion.SECOND);
+    DirectSource source = new DirectSource();
+    assertThrows(
+        UnsupportedRulesException.class,
+        () -> CheckpointImport.importCheckpoint(earlierRelease, source.export.getOffer(), source));
     assertEquals(0, openLedger(store).getFinalizedState().height());
   }
 

@@ -17,6 +17,7 @@ import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.Quotas;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -24,19 +25,31 @@ import coop.cirrane.ledger.table.KeyValue;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Proposals of several changes, effective times, the charter, and values that name their target.
  */
+@ParameterizedClass(name = "rulesVersion={0}")
+@ValueSource(ints = {3, 4})
 class GovernanceTest {
   private final TestNetwork network = TestNetwork.createModelled(30, 25, 15, 15, 10, 5);
-  private TestChain chain = new TestChain(network);
+  private final int rulesVersion;
+  private ProposalChain chain;
   private int proposalCount;
+
+  GovernanceTest(int rulesVersion) {
+    this.rulesVersion = rulesVersion;
+    chain = ProposalChain.create(network, rulesVersion);
+  }
 
   private SignedProposal createProposal(List<KeyChange> changes, OptionalLong effectiveMs) {
     return chain
@@ -60,7 +73,7 @@ class GovernanceTest {
   }
 
   private String getRefusal(SignedProposal signed) {
-    assertFalse(chain.startBlock(chain.getState()).addProposal(signed));
+    assertFalse(chain.acceptsProposal(signed));
     return chain.getState().checkProposal(signed, chain.getTimeMs()).orElseThrow().message();
   }
 
@@ -122,9 +135,10 @@ class GovernanceTest {
   @Test
   void scalesATableOf600WeightsInOneEpoch() {
     chain =
-        new TestChain(
+        ProposalChain.create(
             TestNetwork.createModelled(
-                IntStream.range(0, 600).map(index -> index == 0 ? 900 : 1 + index % 9).toArray()));
+                IntStream.range(0, 600).map(index -> index == 0 ? 900 : 1 + index % 9).toArray()),
+            rulesVersion);
     List<NodeInfo> nodes = chain.getState().epoch().snapshot().nodes();
     List<KeyChange> changes =
         nodes.stream()
@@ -214,14 +228,13 @@ class GovernanceTest {
               .mapToObj(
                   index -> new KeyChange(DISPATCH_RULE, "k" + index, "1".repeat(shape.get(1))))
               .toList();
-      BlockBuilder builder = chain.startBlock(chain.getState());
-      for (int count = 0; count < shape.get(2); count++) {
-        assertTrue(builder.addProposal(createProposal(changes, OptionalLong.empty())));
-      }
-      SignedProposal next = createProposal(changes, OptionalLong.empty());
-      assertFalse(builder.addProposal(next));
-      chain.commit(builder.build());
-      chain.openBatch(next);
+      Supplier<SignedProposal> createNext = () -> createProposal(changes, OptionalLong.empty());
+      int expectedCount =
+          rulesVersion == RulesVersion.THIRD
+              ? shape.get(2)
+              : LedgerLimits.MAX_BATCH_BYTES / LedgerLimits.getByteCount(createNext.get());
+      assertEquals(expectedCount, chain.openUntilRefused(Stream.generate(createNext)));
+      chain.openBatch(createNext.get());
     }
   }
 
@@ -276,11 +289,14 @@ class GovernanceTest {
 
   @Test
   void activatesOnlyAHigherRulesVersion() {
+    IntFunction<KeyChange> createChange =
+        version ->
+            new KeyChange(CHARTER_CHANGE, "rules_version", "{\"rules_version\":" + version + "}");
     assertContains(
-        "must be above 3",
-        approve(new KeyChange(CHARTER_CHANGE, "rules_version", "{\"rules_version\":3}")).reason());
-    approve(new KeyChange(CHARTER_CHANGE, "rules_version", "{\"rules_version\":4}"));
-    assertEquals(4, chain.getState().copyPendingChanges().getSnapshot().rulesVersion());
+        "must be above " + rulesVersion, approve(createChange.apply(rulesVersion)).reason());
+    approve(createChange.apply(rulesVersion + 1));
+    assertEquals(
+        rulesVersion + 1, chain.getState().copyPendingChanges().getSnapshot().rulesVersion());
   }
 
   @ParameterizedTest

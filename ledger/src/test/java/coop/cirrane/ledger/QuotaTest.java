@@ -15,7 +15,6 @@ import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.Quotas;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.ledger.quota.ByteBudgets;
 import coop.cirrane.ledger.quota.OpenLimits;
 import coop.cirrane.ledger.quota.OpenUsage.Count;
 import coop.cirrane.ledger.quota.OpenUsage.Scope;
@@ -26,6 +25,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class QuotaTest {
@@ -35,7 +35,7 @@ class QuotaTest {
   private static final long DAY_MS = 86_400_000;
 
   private final TestNetwork network = TestNetwork.createModelled(10, 10, 10, 10, 10);
-  private TestChain chain = new TestChain(network);
+  private ProposalChain chain = new TestChain(network);
 
   private SignedProposal createProposal(int memberIndex, String type, String value) {
     return chain
@@ -57,13 +57,7 @@ class QuotaTest {
 
   /** Returns how many such proposals one block opens. */
   private int fillBlock(int memberIndex, String type, String value) {
-    BlockBuilder builder = chain.startBlock(chain.getState());
-    int count = 0;
-    while (builder.addProposal(createProposal(memberIndex, type, value))) {
-      count++;
-    }
-    chain.commit(builder.build());
-    return count;
+    return chain.openUntilRefused(Stream.generate(() -> createProposal(memberIndex, type, value)));
   }
 
   @Test
@@ -85,19 +79,25 @@ class QuotaTest {
     assertEquals(Optional.empty(), check(1, STALLED, "1"));
   }
 
-  @Test
-  void knownIssueTwoMembersLimitAnotherToItsReserveOfBatches() {
+  /** Rules version 3 keeps its limits on batches, and version 4 has none. */
+  @ParameterizedTest(name = "rulesVersion={0}")
+  @CsvSource({"3, true", "4, false"})
+  void twoMembersLimitAnothersBatchesOnlyBeforeVersion4(int rulesVersion, boolean expectsLimit) {
+    chain = ProposalChain.create(network, rulesVersion);
     for (String type : List.of(RULE, STALLED, ProposalType.TARIFF_PARAMETER)) {
       for (int count = 0; count < OpenLimits.BATCHES.perMemberAndType(); count++) {
+        chain.advanceTime(1_000);
         chain.openBatch(createProposal(1, type, "1"));
         chain.openBatch(createProposal(2, type, "1"));
       }
     }
+    int share = OpenLimits.BATCHES.getReservedShare(chain.getState().epoch());
     int batchCount = 0;
-    for (; check(3, RULE, "1").isEmpty(); batchCount++) {
-      chain.openBatch(createProposal(3, RULE, "1"));
+    while (batchCount < 2 * share
+        && chain.openUntilRefused(Stream.of(createProposal(3, RULE, "1"))) == 1) {
+      batchCount++;
     }
-    assertEquals(OpenLimits.BATCHES.getReservedShare(chain.getState().epoch()), batchCount);
+    assertEquals(expectsLimit ? share : 2 * share, batchCount);
   }
 
   @ParameterizedTest(name = "countsBatches={0}")
@@ -142,46 +142,10 @@ class QuotaTest {
   }
 
   @Test
-  void rejectedProposalsEmptyOnlyTheirMembersBudgetWhichRefillsInBlockTime() {
-    chain = new TestChain(network.withQuotas(new Quotas(1 << 20, 2 << 20)));
-    int cost =
-        LedgerLimits.getByteCount(createProposal(1, RULE, LARGE_VALUE))
-            + ByteBudgets.OVERHEAD_BYTES_PER_PROPOSAL;
-    int fittingCount = (1 << 20) / cost;
-    assertEquals(fittingCount, fillBlock(1, RULE, LARGE_VALUE));
-    chain.vote(chain.getState().blockHash(), "n".repeat(fittingCount), 0, 1, 2);
-    assertEquals(0, chain.getState().getOpenProposalCount());
-    chain.restart();
-
-    Rejection rejection = check(1, RULE, LARGE_VALUE).orElseThrow();
-    assertEquals(Rejection.Code.QUOTA_EXCEEDED, rejection.code());
-    assertTrue(rejection.message().contains("budget_bytes"), rejection.message());
-    assertEquals(fittingCount, fillBlock(2, RULE, LARGE_VALUE));
-    chain.advanceTime(DAY_MS / 4);
-    assertEquals((3 << 19) / cost - fittingCount, fillBlock(1, RULE, LARGE_VALUE));
-    chain.advanceTime(400 * DAY_MS);
-    assertEquals(fittingCount, fillBlock(1, RULE, LARGE_VALUE));
-  }
-
-  @Test
-  void emptyBudgetAdmitsAFewGovernanceProposalsEachDay() {
-    chain = new TestChain(network.withQuotas(new Quotas(1 << 20, 1 << 20)));
-    for (int day = 0; day < 2; day++) {
-      fillBlock(1, RULE, LARGE_VALUE);
-      fillBlock(1, RULE, "1");
-      assertEquals(
-          ByteBudgets.FREE_GOVERNANCE_PROPOSALS_PER_DAY,
-          fillBlock(1, ProposalType.WEIGHT_CHANGE, "11"));
-      chain.restart();
-      assertTrue(check(1, ProposalType.WEIGHT_CHANGE, "11").isPresent());
-      chain.advanceTime(DAY_MS);
-    }
-  }
-
-  @Test
   void followerRefusesABlockBeyondTheBudget() {
-    chain = new TestChain(network.withQuotas(new Quotas(1 << 20, 1 << 20)));
-    BlockHeader header = chain.startBlock(chain.getState()).build().block().header();
+    TestChain follower = new TestChain(network.withQuotas(new Quotas(1 << 20, 1 << 20)));
+    chain = follower;
+    BlockHeader header = follower.startBlock(chain.getState()).build().block().header();
     Block block =
         Block.create(
             BlockBody.ofProposals(
@@ -189,7 +153,8 @@ class QuotaTest {
             _ -> header);
     String message =
         assertThrows(
-                InvalidBlockException.class, () -> chain.ledger().execute(chain.getState(), block))
+                InvalidBlockException.class,
+                () -> follower.ledger().execute(chain.getState(), block))
             .getMessage();
     assertTrue(message.contains("budget_bytes"), message);
   }

@@ -22,9 +22,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Builds and finalizes a validly signed chain on any store, without consensus. */
-public final class TestChain {
+public final class TestChain implements ProposalChain {
   public static final long START_TIME_MS = 1_800_000_000_000L;
 
   private final TestNetwork network;
@@ -59,6 +60,7 @@ public final class TestChain {
     restart();
   }
 
+  @Override
   public TestNetwork network() {
     return network;
   }
@@ -71,14 +73,17 @@ public final class TestChain {
     return ledger;
   }
 
+  @Override
   public LedgerState getState() {
     return ledger.getFinalizedState();
   }
 
+  @Override
   public long getTimeMs() {
     return timeMs;
   }
 
+  @Override
   public void advanceTime(long intervalMs) {
     timeMs += intervalMs;
   }
@@ -92,6 +97,7 @@ public final class TestChain {
   }
 
   /** Discards all memory of the state machine and loads it from the store. */
+  @Override
   public void restart() {
     ledger = new StateMachine(network.genesis(), network.scheme(), store, latestRulesVersion);
   }
@@ -137,6 +143,7 @@ public final class TestChain {
     return block;
   }
 
+  @Override
   public ExecutedBlock commitEmptyBlock() {
     return commitBlock(_ -> {});
   }
@@ -169,6 +176,7 @@ public final class TestChain {
   }
 
   /** Commits a block that opens {@code proposals}, and returns its batch's opening hash. */
+  @Override
   public Digest openBatch(SignedProposal... proposals) {
     return commitBlock(
             builder -> {
@@ -202,6 +210,7 @@ public final class TestChain {
   }
 
   /** Commits a block with one ballot record. */
+  @Override
   public ExecutedBlock vote(Digest openingHash, String choices, int... nodeIndexes) {
     BallotRecord record = signSheet(openingHash, choices, nodeIndexes);
     return commitBlock(
@@ -209,6 +218,7 @@ public final class TestChain {
   }
 
   /** Commits a block in which all nodes vote yes on the whole batch. */
+  @Override
   public ExecutedBlock approveBatch(Digest openingHash) {
     return vote(
         openingHash,
@@ -217,7 +227,26 @@ public final class TestChain {
   }
 
   /** Opens and approves {@code proposals} in two blocks, and returns the second. */
+  @Override
   public ExecutedBlock approveProposals(SignedProposal... proposals) {
     return approveBatch(openBatch(proposals));
+  }
+
+  @Override
+  public int openUntilRefused(Stream<SignedProposal> proposals) {
+    BlockBuilder builder = startBlock(getState());
+    long count = proposals.takeWhile(builder::addProposal).count();
+    commit(builder.build());
+    return (int) count;
+  }
+
+  @Override
+  public boolean acceptsProposal(SignedProposal signed) {
+    return startBlock(getState()).addProposal(signed);
+  }
+
+  @Override
+  public boolean acceptsWithdrawal(Withdrawal withdrawal) {
+    return startBlock(getState()).addWithdrawal(withdrawal);
   }
 }

@@ -33,6 +33,7 @@ import coop.cirrane.crypto.BlsPrivateKey;
 import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.crypto.BlsSigner;
 import coop.cirrane.crypto.Ed25519PrivateKey;
+import coop.cirrane.crypto.Ed25519PublicKey;
 import coop.cirrane.crypto.Ed25519Signer;
 import coop.cirrane.crypto.ModelledSignatureScheme;
 import coop.cirrane.crypto.NativeSignatureScheme;
@@ -64,6 +65,7 @@ public final class TestNetwork {
   private final SignatureScheme scheme;
   private final Map<String, BlsSigner> blsSigners = new HashMap<>();
   private final Map<String, Ed25519Signer> ed25519Signers = new HashMap<>();
+  private final Map<Ed25519PublicKey, String> keyIds = new HashMap<>();
   private final Genesis genesis;
   private long nextNonce;
 
@@ -183,8 +185,10 @@ public final class TestNetwork {
                 : Ed25519PrivateKey.fromSeed(deriveSeed(id)));
   }
 
-  public NodeInfo createNode(String nodeId, String memberId, int weight, String region) {
+  public synchronized NodeInfo createNode(
+      String nodeId, String memberId, int weight, String region) {
     BlsSigner blsSigner = getBlsSigner(nodeId);
+    keyIds.put(getEd25519Signer(nodeId).getPublicKey(), nodeId);
     return new NodeInfo(
         nodeId,
         memberId,
@@ -195,6 +199,11 @@ public final class TestNetwork {
         blsSigner.provePossession(),
         getEd25519Signer(nodeId).getPublicKey(),
         getTlsKeyHash(nodeId));
+  }
+
+  /** Returns the ID from which {@link #createNode} derived the signing keys of {@code node}. */
+  public synchronized String getKeyId(NodeInfo node) {
+    return keyIds.getOrDefault(node.ed25519Key(), node.nodeId());
   }
 
   public Digest getTlsKeyHash(String nodeId) {

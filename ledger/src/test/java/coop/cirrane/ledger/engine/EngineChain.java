@@ -62,11 +62,9 @@ public final class EngineChain {
   private final InMemoryLedgerStore store;
   private final WorkLimits workLimits;
 
-  /** The ID from which {@link TestNetwork} derives a key, if that is not its node's ID. */
-  private final Map<Object, String> keyIds = new HashMap<>();
-
   private final List<BlockOutcome> outcomes = new ArrayList<>();
   private LedgerEngine engine;
+  private final InMemoryLedgerStore followerStore;
   private final LedgerEngine follower;
   private long timeMs;
   private long nonceCount;
@@ -81,7 +79,8 @@ public final class EngineChain {
     this.network = network;
     this.store = store;
     engine = createEngine(store);
-    follower = createEngine(store.copy());
+    followerStore = store.copy();
+    follower = createEngine(followerStore);
     timeMs = Math.max(TestChain.START_TIME_MS, getState().timestampMs());
   }
 
@@ -130,6 +129,13 @@ public final class EngineChain {
   /** Returns the blocks that this instance has committed. */
   public List<BlockOutcome> listOutcomes() {
     return Collections.unmodifiableList(outcomes);
+  }
+
+  /** Empties {@link #listOutcomes} and syncs the stores, so that a long chain fits the heap. */
+  public void releaseOldStates() {
+    outcomes.clear();
+    store.sync();
+    followerStore.sync();
   }
 
   public MerkleNodeSource getHeaderLog() {
@@ -240,7 +246,6 @@ public final class EngineChain {
   /** Returns a node of member 0 with the signing keys of {@code keyId}. */
   public NodeInfo createNode(String nodeId, String keyId, int weight) {
     NodeInfo keys = network.createNode(keyId, TestNetwork.getMemberId(0), weight, "region-0");
-    keyIds.put(keys.ed25519Key(), keyId);
     return new NodeInfo(
         nodeId,
         keys.memberId(),
@@ -368,7 +373,6 @@ public final class EngineChain {
   }
 
   private String getKeyId(Snapshot snapshot, int nodeIndex) {
-    NodeInfo node = snapshot.getNode(nodeIndex);
-    return keyIds.getOrDefault(node.ed25519Key(), node.nodeId());
+    return network.getKeyId(snapshot.getNode(nodeIndex));
   }
 }
