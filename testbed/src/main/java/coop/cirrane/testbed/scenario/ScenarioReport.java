@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /** Puts the figures of a run beside their targets, which are for 600 nodes. */
 final class ScenarioReport {
-  static final int REQUIRED_DELAYED_MS = 900;
+  static final int REQUIRED_DELAYED_MS = 500;
   static final int RECOVERED_AFTER_PAUSE_MS = 1_000;
 
   private static final double MAX_PEAK_P99_MS = 1_000;
@@ -23,21 +23,21 @@ final class ScenarioReport {
 
   ScenarioReport(RunResults results) {
     this.results = results;
-    addLatency(1, "unanimous", 480, 250);
-    addLatency(2, "independent", 650, 350);
-    addLatency(2, "blocs", 650, 350);
-    addLatency(3, "delayed", REQUIRED_DELAYED_MS, 400);
-    addField(4, "delayed", "p99 of expiry delay, ms", "/expiry_delay_ms/p99", 1_000, 500);
-    addField(5, "epoch-change", "longest gap, ms", "/max_commit_gap_ms", 1_000, 500);
+    addLatency(1, "unanimous", 400, 250);
+    addLatency(2, "independent", 450, 300);
+    addLatency(2, "blocs", 450, 300);
+    addLatency(3, "delayed", REQUIRED_DELAYED_MS, 300);
+    addField(4, "delayed", "p99 of expiry delay, ms", "/expiry_delay_ms/p99", 500, 250);
+    addField(5, "epoch-change", "longest gap, ms", "/max_commit_gap_ms", 500, 200);
     List<String> pauses =
         List.of("pause-unanimous", "pause-blocs", "pause-independent", "pause-delayed");
-    pauses.forEach(step -> addLatency(6, step, 1_000, 500));
+    pauses.forEach(step -> addLatency(6, step, 750, 500));
     pauses.forEach(
-        step -> addField(7, step, "resume to recovery, ms", "/recovery_ms", 8_000, 3_000));
-    List.of("throttle", "delay", "kill-leader").forEach(step -> addLatency(8, step, 800, 500));
-    addLatency(9, "flood", 800, 500);
-    addLatency(10, "cold", 1_000, 500);
-    addLatency(12, "mean-rate", 300, 200);
+        step -> addField(7, step, "resume to recovery, ms", "/recovery_ms", 6_000, 3_000));
+    List.of("throttle", "delay", "kill-leader").forEach(step -> addLatency(8, step, 550, 400));
+    addLatency(9, "flood", 500, 400);
+    addLatency(10, "cold", 550, 400);
+    addLatency(12, "mean-rate", 280, 200);
     addPeakRate();
     addWorst(
         14,
@@ -46,8 +46,8 @@ final class ScenarioReport {
         300,
         100);
     addWorst(15, List.copyOf(results.resultsByStep().keySet()), "peak_resident_mb", 768, 400);
-    addLatency(16, Step.STALL, 800, 500);
-    addField(17, Step.OVERLOAD, "decisions per second", "/decisions_per_second", 3_000, 9_000);
+    addLatency(16, Step.STALL, 500, 400);
+    addField(17, Step.OVERLOAD, "decisions per second", "/decisions_per_second", 5_400, 9_000);
     addField(17, Step.AFTER_OVERLOAD, "time to recovery, ms", "/recovery_ms", 5_000, 0);
   }
 

@@ -82,7 +82,7 @@ record Timetable(
             new Template("pause-blocs", VotePattern.BLOCS, rate, Fault.PAUSE, 50, 1),
             new Template("pause-independent", VotePattern.INDEPENDENT, rate, Fault.PAUSE, 50, 2),
             new Template("flood", unanimous, rate, Fault.FLOOD, 25, 2),
-            new Template("delayed", delayed, rate, Fault.NONE, 40, 0),
+            new Template("delayed", delayed, rate, Fault.NONE, 105, 0),
             new Template("epoch-change", delayed, rate, Fault.EPOCH_CHANGE, 25, 7),
             new Template("pause-delayed", delayed, rate, Fault.PAUSE, 50, 12),
             new Template(Step.OVERLOAD, delayed, OVERLOAD_FACTOR * rate, Fault.NONE, 20, 0),
