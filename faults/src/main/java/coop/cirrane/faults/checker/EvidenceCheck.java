@@ -1,11 +1,14 @@
 package coop.cirrane.faults.checker;
 
+import coop.cirrane.core.block.RecordEvidence;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.evidence.EpochRecord;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.OffenseKind;
 import coop.cirrane.core.receipt.ChoiceConflict;
 import coop.cirrane.crypto.NativeSignatureScheme;
+import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.faults.history.Event;
 import coop.cirrane.faults.history.History;
 import java.util.HashSet;
@@ -46,12 +49,23 @@ final class EvidenceCheck {
             "entry %s has no valid evidence for %s",
             item.entry().index(),
             offense);
+        committed.removeIf(
+            charge ->
+                charge.nodeId.equals(offense.nodeId())
+                    && Event.DoubleSign.isProvenBy(charge.epoch, charge.kind, offense));
+      } else if (item.entry().content() instanceof Entry.Conflict conflict) {
+        violations.check(
+            faultyIds.contains(conflict.nodeId())
+                || history.listEvents(Event.LostJournal.class).stream()
+                    .anyMatch(loss -> loss.nodeId().equals(conflict.nodeId())),
+            Promise.CHOSEN_ONCE,
+            "entry %s names an honest node that kept its journal: %s",
+            item.entry().index(),
+            conflict);
       }
     }
     committed.forEach(
-        charge ->
-            violations.check(
-                recorded.contains(charge), Promise.OFFENSES_PROVEN, "the ledger lacks %s", charge));
+        charge -> violations.check(false, Promise.OFFENSES_PROVEN, "the ledger lacks %s", charge));
   }
 
   private static boolean isProven(
@@ -61,10 +75,23 @@ final class EvidenceCheck {
         && evidence != null
         && evidence.computeHash().equals(offense.evidenceHash())
         && evidence.kind() == offense.kind()
-        && ChoiceConflict.verifyEvidence(
-            NativeSignatureScheme.INSTANCE, evidence, ledger::findEpoch)
+        && verifyEvidence(evidence, epoch, ledger)
         && evidence
             .streamOffenders()
             .anyMatch(index -> index == epoch.snapshot().indexOf(offense.nodeId()));
+  }
+
+  private static boolean verifyEvidence(Evidence evidence, Epoch epoch, FinalLedger ledger) {
+    SignatureScheme scheme = NativeSignatureScheme.INSTANCE;
+    return switch (evidence) {
+      case Evidence.OfRecords pair -> RecordEvidence.verify(scheme, pair, ledger::findEpoch);
+      case Evidence.OfContradiction contradiction ->
+          RecordEvidence.isSignedBy(
+              scheme,
+              new EpochRecord(epoch.number(), contradiction.record()),
+              epoch.snapshot().getVoterNumber(contradiction.offenderIndex()),
+              ledger::findEpoch);
+      default -> ChoiceConflict.verifyEvidence(scheme, evidence, ledger::findEpoch);
+    };
   }
 }

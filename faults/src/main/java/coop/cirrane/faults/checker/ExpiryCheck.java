@@ -24,9 +24,7 @@ import java.util.stream.IntStream;
 /**
  * Checks that no expiry hides a lost ballot. A node is known to vote in a second if a proposal was
  * submitted in it and decided with the node's ballot by the end of the next one. A node that votes
- * in every second from before a proposal's submission until its expiry must have a ballot on it. A
- * boundary voids all ballots. If the deciding epoch is shorter than the margin, the ballot must
- * therefore be in the chain in any epoch.
+ * in every second from before a proposal's submission until its expiry must have a ballot on it.
  */
 final class ExpiryCheck {
   /** The margin that docs/reference/ledger.md promises to a ballot while no leader is faulty. */
@@ -74,10 +72,6 @@ final class ExpiryCheck {
         });
     Set<String> faultyIds = history.computeFaultyIds();
     var expectedChoices = new ExpectedChoices(ledger.genesis);
-    Map<Digest, List<String>> recordedIdsByProposal = new HashMap<>();
-    history
-        .listEvents(Event.RecordedVoters.class)
-        .forEach(voters -> recordedIdsByProposal.put(voters.proposalId(), voters.nodeIds()));
     expiries.forEach(
         (decided, lifetime) -> {
           Proposal proposal = getProposal(decided, ledger);
@@ -97,12 +91,6 @@ final class ExpiryCheck {
                           && expectedChoices.getChoice(node, decided.proposalId(), proposal)
                               != Choice.BLANK);
           missingIds.removeAll(faultyIds);
-          long epoch = ledger.getItem(decided.ledgerIndex()).entry().epoch();
-          if (lifetime.lastSecond - getStartSecond(epoch, history, ledger) < marginSeconds) {
-            recordedIdsByProposal
-                .getOrDefault(decided.proposalId(), List.of())
-                .forEach(missingIds::remove);
-          }
           for (long second = lifetime.firstSecond - 2;
               second <= lifetime.lastSecond && !missingIds.isEmpty();
               second++) {
@@ -121,21 +109,12 @@ final class ExpiryCheck {
     return requireNonNull(ledger.getItem(decided.ledgerIndex()).proposal());
   }
 
-  private static long getStartSecond(long epoch, History history, FinalLedger ledger) {
-    long originMs = ((Event.Start) history.events().getFirst()).wallTimeMs();
-    long boundaryIndex = epoch == 0 ? FinalLedger.ABSENT : ledger.getBoundaryIndex(epoch - 1);
-    return ledger.contains(boundaryIndex)
-        ? TimeUnit.MILLISECONDS.toSeconds(
-            ledger.getItem(boundaryIndex).entry().timestampMs() - originMs)
-        : 0;
-  }
-
   /** {@code isSelected} gets each node, and whether the receipt has its ballot. */
   private static Set<String> selectNodeIds(
       Answer.Decided decided, FinalLedger ledger, BiPredicate<NodeInfo, Boolean> isSelected) {
     List<NodeInfo> nodes =
         ledger
-            .findEpoch(ledger.getItem(decided.ledgerIndex()).entry().epoch())
+            .findEpoch(ledger.getWeightEpoch(ledger.getItem(decided.ledgerIndex())))
             .map(epoch -> epoch.snapshot().nodes())
             .orElse(List.of());
     return IntStream.range(0, Math.min(nodes.size(), decided.choices().length()))

@@ -6,6 +6,7 @@ import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.merkle.MerkleTree;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
@@ -97,6 +98,22 @@ final class FinalLedger {
 
   Optional<Epoch> findEpoch(long number) {
     return number < epochs.size() ? Optional.of(epochs.get((int) number)) : Optional.empty();
+  }
+
+  /** Returns the epoch in force at the earlier of a decision's entry and its deadline. */
+  long getWeightEpoch(Event.FinalEntry item) {
+    long number = item.entry().epoch();
+    Proposal proposal = item.proposal();
+    while (proposal != null
+        && number > 0
+        && contains(getBoundaryIndex(number - 1))
+        && getItem(getBoundaryIndex(number - 1)).entry().timestampMs() > proposal.deadlineMs()
+        && findEpoch(number - 1)
+            .filter(epoch -> epoch.rulesVersion() >= RulesVersion.FOURTH)
+            .isPresent()) {
+      number--;
+    }
+    return number;
   }
 
   long getDecisionIndex(Digest proposalId) {

@@ -32,7 +32,11 @@ import java.util.stream.Collectors;
 record WeightCheck(History history, FinalLedger ledger, Violations violations) {
   void checkAll(Map<Digest, Head> heads) {
     checkEpochs();
-    ledger.items.forEach(this::checkThreshold);
+    Map<Digest, List<String>> timelyIdsByProposal = new HashMap<>();
+    history
+        .listEvents(Event.RecordedVoters.class)
+        .forEach(voters -> timelyIdsByProposal.put(voters.proposalId(), voters.nodeIds()));
+    ledger.items.forEach(item -> checkThreshold(item, timelyIdsByProposal));
     Set<String> faultyIds = history.computeFaultyIds();
     Map<Digest, Long> submitTimesNs = history.computeSubmitTimesNs();
     List<Event.Outage> outages = history.listEvents(Event.Outage.class);
@@ -145,8 +149,9 @@ record WeightCheck(History history, FinalLedger ledger, Violations violations) {
     }
   }
 
-  private void checkThreshold(Event.FinalEntry item) {
-    Optional<Epoch> epoch = ledger.findEpoch(item.entry().epoch());
+  private void checkThreshold(
+      Event.FinalEntry item, Map<Digest, List<String>> timelyIdsByProposal) {
+    Optional<Epoch> epoch = ledger.findEpoch(ledger.getWeightEpoch(item));
     Proposal proposal = item.proposal();
     if (!(item.entry().content() instanceof Entry.Decision decision)
         || proposal == null
@@ -173,7 +178,11 @@ record WeightCheck(History history, FinalLedger ledger, Violations violations) {
     boolean isLate =
         !epoch.get().isVersion1()
             && decision.outcome() != Outcome.EXPIRED
-            && item.entry().timestampMs() > proposal.deadlineMs();
+            && item.entry().timestampMs() > proposal.deadlineMs()
+            && sumWeights(
+                    epoch.get().snapshot(),
+                    timelyIdsByProposal.getOrDefault(decision.proposalId(), List.of()))
+                < decision.yesWeight() + decision.noWeight() + decision.abstainWeight();
     violations.check(
         isJustified && !isLate,
         Promise.THRESHOLDS_MET,
@@ -182,10 +191,16 @@ record WeightCheck(History history, FinalLedger ledger, Violations violations) {
         item);
   }
 
+  private static long sumWeights(Snapshot snapshot, List<String> nodeIds) {
+    Map<String, Integer> weights = getWeights(snapshot);
+    return nodeIds.stream().mapToLong(nodeId -> weights.getOrDefault(nodeId, 0)).sum();
+  }
+
   private void checkBallots(
       Answer.Decided decided, Set<String> faultyIds, ExpectedChoices expectedChoices) {
     Event.FinalEntry item = ledger.getItem(decided.ledgerIndex());
-    Snapshot snapshot = ledger.findEpoch(item.entry().epoch()).map(Epoch::snapshot).orElse(null);
+    Snapshot snapshot =
+        ledger.findEpoch(ledger.getWeightEpoch(item)).map(Epoch::snapshot).orElse(null);
     if (!(item.entry().content() instanceof Entry.Decision decision)
         || item.proposal() == null
         || snapshot == null) {
@@ -222,7 +237,7 @@ record WeightCheck(History history, FinalLedger ledger, Violations violations) {
   /** A node that was down from the submission to the receipt can have added no weight. */
   private void checkAbsence(Event.Outage outage, Answer.Decided decided, Head head) {
     int voterIndex =
-        getNodeIndex(ledger.getItem(decided.ledgerIndex()).entry().epoch(), outage.nodeId());
+        getNodeIndex(ledger.getWeightEpoch(ledger.getItem(decided.ledgerIndex())), outage.nodeId());
     int signerIndex = getNodeIndex(head.header().epoch(), outage.nodeId());
     violations.check(
         (voterIndex < 0 || decided.choices().startsWith("-", voterIndex))

@@ -36,7 +36,14 @@ public sealed interface Event {
   record Reply(long startNs, long endNs, String nodeId, Answer answer) implements Event {}
 
   /** Both claims of an offense were sent. */
-  record DoubleSign(long timeNs, String nodeId, long epoch, OffenseKind kind) implements Event {}
+  record DoubleSign(long timeNs, String nodeId, long epoch, OffenseKind kind) implements Event {
+    /** A record names no epoch, so a boundary can come between its sending and its entry. */
+    public static boolean isProvenBy(long epoch, OffenseKind kind, Entry.Offense offense) {
+      return offense.kind() == kind
+          && (offense.offenseEpoch() == epoch
+              || (kind == OffenseKind.CONFLICTING_BALLOTS && offense.offenseEpoch() == epoch + 1));
+    }
+  }
 
   /** From this time on, the node runs a Byzantine process. */
   record Byzantine(long timeNs, String nodeId, String attack) implements Event {}
@@ -89,12 +96,12 @@ public sealed interface Event {
       implements Event {}
 
   /**
-   * The nodes that have a ballot in the chain, in any epoch, on a proposal that expired after a
-   * boundary.
+   * The nodes whose ballots a block recorded by the deadline, on a proposal that a later block
+   * decided.
    */
   record RecordedVoters(Digest proposalId, List<String> nodeIds) implements Event {}
 
-  /** How many ballots of the chain repeated an earlier one of their node, as epochs make them. */
+  /** How many ballots of the chain repeated an earlier one of their node. */
   record ComparedBallots(long count) implements Event {}
 
   /** The last line. */

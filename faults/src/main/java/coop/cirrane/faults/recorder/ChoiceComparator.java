@@ -1,128 +1,94 @@
 package coop.cirrane.faults.recorder;
 
-import coop.cirrane.core.ballot.BallotLeaf;
-import coop.cirrane.core.ballot.BallotRecord;
-import coop.cirrane.core.ballot.BallotSet;
-import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.ballot.Choice;
-import coop.cirrane.core.ballot.ChoiceVector;
-import coop.cirrane.core.ballot.LateBallots;
-import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BodyPart;
+import coop.cirrane.core.block.HeaderExtension;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.faults.history.Event;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
 /**
- * Compares each ballot of a chain with its node's first one on the same proposal, across epochs and
- * late records. A history keeps only the differences, since a chain has too many ballots.
+ * Compares each ballot of a chain with its voter's first one on the same proposal. A history keeps
+ * only the differences, since a chain has too many ballots. It skips rules versions 1 to 3, and the
+ * proposals that they opened.
  */
 final class ChoiceComparator {
   private static final int MAX_CHANGE_COUNT = 100_000;
 
-  private record Batch(
-      long epoch, List<Digest> proposalIds, Map<String, ChoiceVector> choicesByNode) {}
+  /** The first choice of each voter number, and the voters that a block recorded in time. */
+  private record Column(
+      Digest proposalId, long deadlineMs, Map<Integer, Choice> choices, BitSet timelyVoters) {}
 
-  private record Position(Batch batch, int index) {}
-
-  private final Map<Digest, Batch> batches = new HashMap<>();
-  private final Map<Digest, Position> positions = new HashMap<>();
+  private final Map<Long, Column> columnsByNumber = new HashMap<>();
+  private final Map<Integer, String> nodeIdsByVoter = new HashMap<>();
   private final List<Event> changes = new ArrayList<>();
   private long comparedCount;
 
   /** Takes the chain's next block. {@code snapshot} is that of the block's epoch. */
-  void addBlock(Snapshot snapshot, Digest blockHash, BlockBody body) {
-    for (BatchBallots ballots : body.ballots()) {
-      Batch batch = batches.get(ballots.openingHash());
-      if (batch == null) {
-        continue;
-      }
-      for (BallotRecord record : ballots.records()) {
-        record
-            .attestation()
-            .streamSigners()
-            .forEach(nodeIndex -> addChoices(snapshot, nodeIndex, batch, record.choices()));
-      }
-    }
-    for (BallotSet set : body.ballotSets()) {
-      for (BallotLeaf leaf : set.leaves()) {
-        Batch batch = batches.get(leaf.openingHash());
-        if (batch != null && leaf.fitsBatchSize(batch.proposalIds.size())) {
-          addChoices(
-              snapshot,
-              set.signerIndex(),
-              batch,
-              leaf.choices().toVector(batch.proposalIds.size()));
-        }
-      }
-    }
-    for (LateBallots record : body.lateBallots()) {
-      for (LateBallots.Item item : record.items()) {
-        Position position = positions.get(item.proposalId());
-        if (position != null) {
-          var choices = new ChoiceVector.Builder(position.batch.proposalIds.size());
-          choices.set(position.index, item.choice());
-          addChoices(snapshot, record.signerIndex(), position.batch, choices.build());
-        }
-      }
-    }
-    // Only rules version 1 copies proposals into a later batch, whose ballots are left out.
-    if (body.carryOverCount() == 0 && !body.proposals().isEmpty()) {
-      var batch =
-          new Batch(
-              snapshot.epoch(),
-              body.proposals().stream().map(SignedProposal::id).toList(),
-              new HashMap<>());
-      batches.put(blockHash, batch);
-      for (int index = 0; index < batch.proposalIds.size(); index++) {
-        positions.put(batch.proposalIds.get(index), new Position(batch, index));
-      }
-    }
-  }
-
-  private void addChoices(Snapshot snapshot, int nodeIndex, Batch batch, ChoiceVector choices) {
-    String nodeId = snapshot.getNode(nodeIndex).nodeId();
-    ChoiceVector first = batch.choicesByNode.putIfAbsent(nodeId, choices);
-    if (first == null) {
+  void addBlock(Snapshot snapshot, Block block) {
+    HeaderExtension extension = block.header().extension().orElse(null);
+    if (extension == null) {
       return;
     }
-    batch.choicesByNode.put(nodeId, first.fillBlanks(choices));
-    for (int index = choices.findNextBallot(0);
-        index >= 0;
-        index = choices.findNextBallot(index + 1)) {
-      if (first.get(index) != Choice.BLANK) {
-        comparedCount++;
-        if (first.get(index) != choices.get(index) && changes.size() < MAX_CHANGE_COUNT) {
-          changes.add(
-              new Event.ChangedChoice(
-                  nodeId,
-                  batch.proposalIds.get(index),
-                  snapshot.epoch(),
-                  first.get(index),
-                  choices.get(index)));
+    long nextNumber = extension.firstProposalNumber();
+    for (BodyPart part : block.getParts()) {
+      if (part instanceof BodyPart.Proposals(List<SignedProposal> proposals)) {
+        for (SignedProposal signed : proposals) {
+          columnsByNumber.put(
+              nextNumber++,
+              new Column(
+                  signed.id(), signed.proposal().deadlineMs(), new HashMap<>(), new BitSet()));
         }
+      } else if (part instanceof BodyPart.Records(List<RangeRecord> records)) {
+        records.forEach(record -> addRecord(snapshot, block.header().timestampMs(), record));
       }
     }
   }
 
-  /** Returns empty unless a block before {@code epoch} opened the proposal. */
-  Optional<Event.RecordedVoters> findCarriedVoters(Digest proposalId, long epoch) {
-    return Optional.ofNullable(positions.get(proposalId))
-        .filter(position -> position.batch.epoch < epoch)
+  private void addRecord(Snapshot snapshot, long timeMs, RangeRecord record) {
+    Map<Long, Choice> choices = record.choices().toMap();
+    for (int nodeIndex : record.attestation().listNodeIndexes(snapshot)) {
+      int voterNumber = snapshot.getVoterNumber(nodeIndex);
+      String nodeId = snapshot.getNode(nodeIndex).nodeId();
+      nodeIdsByVoter.put(voterNumber, nodeId);
+      choices.forEach(
+          (number, choice) -> {
+            Column column = columnsByNumber.get(number);
+            if (column == null) {
+              return;
+            }
+            if (timeMs <= column.deadlineMs) {
+              column.timelyVoters.set(voterNumber);
+            }
+            Choice first = column.choices.putIfAbsent(voterNumber, choice);
+            if (first != null) {
+              comparedCount++;
+              if (first != choice && changes.size() < MAX_CHANGE_COUNT) {
+                changes.add(
+                    new Event.ChangedChoice(
+                        nodeId, column.proposalId, snapshot.epoch(), first, choice));
+              }
+            }
+          });
+    }
+  }
+
+  Optional<Event.RecordedVoters> findTimelyVoters(long proposalNumber) {
+    return Optional.ofNullable(columnsByNumber.get(proposalNumber))
         .map(
-            position ->
+            column ->
                 new Event.RecordedVoters(
-                    proposalId,
-                    position.batch.choicesByNode.entrySet().stream()
-                        .filter(node -> node.getValue().get(position.index) != Choice.BLANK)
-                        .map(Map.Entry::getKey)
-                        .sorted()
-                        .toList()));
+                    column.proposalId,
+                    column.timelyVoters.stream().mapToObj(nodeIdsByVoter::get).toList()));
   }
 
   List<Event> listEvents() {

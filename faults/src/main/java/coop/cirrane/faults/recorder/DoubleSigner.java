@@ -3,17 +3,13 @@ package coop.cirrane.faults.recorder;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.EntryQuery;
+import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
-import coop.cirrane.consensus.protocol.SharedSet;
+import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.EntryList;
 import coop.cirrane.core.api.ProvenEntry;
-import coop.cirrane.core.ballot.BallotLeaf;
-import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.Choice;
-import coop.cirrane.core.ballot.ChoiceVector;
-import coop.cirrane.core.ballot.Sheet;
-import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
@@ -23,6 +19,10 @@ import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.evidence.OffenseKind;
 import coop.cirrane.core.evidence.SignedClaim;
+import coop.cirrane.core.range.Anchor;
+import coop.cirrane.core.range.Fence;
+import coop.cirrane.core.range.RangeChoices;
+import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.faults.history.Answer;
@@ -42,6 +42,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -52,7 +53,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds one node's keys, and sends conflicting votes and sheets over the real peer protocol. It
+ * Holds one node's keys, and sends conflicting votes and records over the real peer protocol. It
  * submits no evidence: the honest nodes must find each offense. It casts no other vote.
  */
 public final class DoubleSigner implements AutoCloseable {
@@ -81,6 +82,7 @@ public final class DoubleSigner implements AutoCloseable {
 
   private final String nodeId;
   private final SigningKeys keys;
+  private final Fence fence;
   private final Supplier<Epoch> getLatestEpoch;
   private final HistoryWriter history;
   private final RandomGenerator random;
@@ -105,6 +107,13 @@ public final class DoubleSigner implements AutoCloseable {
     this.random = random;
     epoch = getLatestEpoch.get();
     keys = SigningKeys.read(configDirectory.resolve(NodeConfig.SIGNING_KEY_FILE_NAME));
+    fence =
+        Fence.sign(
+            epoch.genesis().ledgerId(),
+            epoch.snapshot().getVoterNumber(epoch.snapshot().indexOf(nodeId)),
+            Digest.ZERO,
+            new Digest(random.nextLong(), 0, 0, 1),
+            keys.toEd25519Key());
     transport =
         new PeerTransport(
             thread,
@@ -141,13 +150,13 @@ public final class DoubleSigner implements AutoCloseable {
 
   /**
    * A power loss closes no connection, and no node can dial this peer. Without traffic it would
-   * send its next offense into dead connections.
+   * send its next offense into dead connections. The traffic is the fence that its records need.
    */
   private void probeConnections() {
     transport.send(
         listPeerIds(),
         NodeHost.CONSENSUS_CHANNEL,
-        new Message.Certificates(epoch.number(), List.of()));
+        new Message.InputSubmission(epoch.number(), Inputs.ofFence(fence)));
     thread.schedule(PROBE_INTERVAL_MS, this::probeConnections);
   }
 
@@ -225,7 +234,7 @@ public final class DoubleSigner implements AutoCloseable {
               signVote(new Statement(VoteKind.FINALIZE, view, block.hash())),
               signVote(Statement.createNullify(view)));
       case CONFLICTING_BALLOTS ->
-          List.of(signSheet(block, Choice.YES), signSheet(block, Choice.NO));
+          List.of(signRecord(block, Choice.YES), signRecord(block, Choice.NO));
     };
   }
 
@@ -243,21 +252,20 @@ public final class DoubleSigner implements AutoCloseable {
         epoch.number(), List.of(new SignedClaim.OfVote(statement, attestation)));
   }
 
-  private Message signSheet(Block block, Choice choice) {
-    Sheet sheet =
-        new Sheet(block.hash(), ChoiceVector.create(block.header().batchSize(), _ -> choice));
-    List<BallotLeaf> leaves =
-        List.of(new BallotLeaf(block.hash(), SparseChoices.of(sheet.choices())));
-    BallotSet set =
-        new BallotSet(
-            epoch.snapshot().indexOf(nodeId),
-            leaves,
-            keys.toEd25519Key().sign(BallotSet.toSignedBytes(epoch.id(), leaves)));
-    return new Message.Ballots(
+  private Message signRecord(Block block, Choice choice) {
+    long firstNumber = block.header().extension().orElseThrow().firstProposalNumber();
+    Anchor anchor = new Anchor(block.header().height(), block.hash());
+    RangeChoices choices = RangeChoices.of(Map.of(firstNumber, choice));
+    Digest ledgerId = epoch.genesis().ledgerId();
+    return new Message.Records(
         epoch.number(),
         false,
         List.of(
-            new SharedSet(set, List.of(keys.toBlsKey().sign(sheet.toSignedBytes(epoch.id()))))));
+            new SubmittedRecord(
+                RangeRecord.sign(
+                    ledgerId, anchor, choices, fence.voterNumber(), keys.toEd25519Key()),
+                Optional.of(
+                    keys.toBlsKey().sign(RangeRecord.toSignedBytes(ledgerId, anchor, choices))))));
   }
 
   private void watchProofs(CirraneClient client) {
@@ -279,10 +287,14 @@ public final class DoubleSigner implements AutoCloseable {
         for (ProvenEntry item : items) {
           fromIndex = item.entry().index() + 1;
           history.append(new Event.Reply(startNs, endNs, "", new Answer.Accusation(item.entry())));
-          Entry.Offense offense = (Entry.Offense) item.entry().content();
-          Attempt attempt = attempts.get(new Charge(offense.offenseEpoch(), offense.kind()));
-          if (attempt != null && offense.nodeId().equals(nodeId)) {
-            attempt.proofTime.complete(Duration.ofNanos(endNs - attempt.firstSentNs));
+          if (item.entry().content() instanceof Entry.Offense offense
+              && offense.nodeId().equals(nodeId)) {
+            attempts.forEach(
+                (charge, attempt) -> {
+                  if (Event.DoubleSign.isProvenBy(charge.epoch, charge.kind, offense)) {
+                    attempt.proofTime.complete(Duration.ofNanos(endNs - attempt.firstSentNs));
+                  }
+                });
           }
         }
       }

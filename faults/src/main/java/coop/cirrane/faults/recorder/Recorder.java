@@ -358,13 +358,16 @@ public final class Recorder implements AutoCloseable {
             });
   }
 
-  /** A receipt shows the ballots of one epoch, so this adds the others of expired proposals. */
+  /** A receipt does not show when its ballots were recorded, which a late entry needs. */
   private void appendVoters(List<Event.FinalEntry> items, ChoiceComparator comparator) {
     for (Event.FinalEntry item : items) {
       if (item.entry().content() instanceof Entry.Decision decision
-          && decision.outcome() == Outcome.EXPIRED) {
-        comparator
-            .findCarriedVoters(decision.proposalId(), item.entry().epoch())
+          && decision.outcome() != Outcome.EXPIRED
+          && item.proposal() != null
+          && item.entry().timestampMs() > item.proposal().deadlineMs()) {
+        decision
+            .count()
+            .flatMap(count -> comparator.findTimelyVoters(count.proposalNumber()))
             .ifPresent(history::append);
       }
     }
@@ -378,7 +381,7 @@ public final class Recorder implements AutoCloseable {
     for (long height = 1; head != null && height <= head.header().height(); ) {
       List<Block> blocks = client.getBlocks(height, epoch, timeout).join().blocks();
       for (Block block : blocks) {
-        comparator.addBlock(epoch.snapshot(), block.hash(), block.getBody());
+        comparator.addBlock(epoch.snapshot(), block);
       }
       height += blocks.size();
       if (blocks.getLast().header().closesEpoch()) {

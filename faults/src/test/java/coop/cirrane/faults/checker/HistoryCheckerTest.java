@@ -390,8 +390,8 @@ class HistoryCheckerTest {
 
   @ParameterizedTest(name = "boundarySecond={0}")
   @ValueSource(ints = {5, 6, 8})
-  void expectsABallotInAnEpochThatLastsFiveSeconds(int boundarySecond) {
-    Proposal proposal = fixture.createProposal(TYPE, "expiring", "1");
+  void expectsABallotHoweverLateTheBoundaryIs(int boundarySecond) {
+    Proposal proposal = fixture.createProposal(TYPE, "expiring", "1", 9_000);
     for (int second = 1; second <= 10; second++) {
       fixture.advanceSecond();
       if (second == 3) {
@@ -411,12 +411,46 @@ class HistoryCheckerTest {
     }
     fixture.decideProposal(proposal, Outcome.EXPIRED, "-yy-", 50);
     assertBroken(Promise.NO_LOST_BALLOTS);
-    fixture.events.add(new Event.RecordedVoters(proposal.computeId(), List.of("node-0", "node-3")));
-    if (boundarySecond == 5) {
-      assertBroken(Promise.NO_LOST_BALLOTS);
-    } else {
+  }
+
+  @ParameterizedTest(name = "timelyCount={0}")
+  @ValueSource(ints = {2, 3})
+  void countsALateEntryUnderTheWeightsAndBallotsOfItsDeadline(int timelyCount) {
+    Proposal proposal = fixture.createProposal(TYPE, "late", "1");
+    fixture.advanceSecond();
+    fixture.advanceSecond();
+    fixture.decideProposal(
+        fixture.createProposal(ProposalType.WEIGHT_CHANGE, "node-1", "26"),
+        Outcome.PASSED,
+        "yyyy",
+        105);
+    fixture.changeEpoch("node-1", 26);
+    fixture.decideProposal(proposal, Outcome.PASSED, "yyy-", 80);
+    fixture.events.add(
+        new Event.RecordedVoters(
+            proposal.computeId(), List.of("node-0", "node-1", "node-2").subList(0, timelyCount)));
+    if (timelyCount == 3) {
       assertBroken();
+    } else {
+      assertBroken(Promise.THRESHOLDS_MET);
     }
+  }
+
+  @Test
+  void catchesAConflictOfANodeThatKeptItsJournal() {
+    fixture.appendEntry(
+        new Entry.Conflict(
+            "node-1",
+            1,
+            OffenseKind.CONFLICTING_BALLOTS,
+            Entry.Conflict.Cause.FENCE,
+            1,
+            OTHER_HASH),
+        null,
+        null);
+    assertBroken(Promise.CHOSEN_ONCE);
+    fixture.events.add(new Event.LostJournal("node-1", null));
+    assertBroken();
   }
 
   @Test

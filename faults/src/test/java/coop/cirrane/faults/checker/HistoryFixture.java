@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableList;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.block.HeaderExtension;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
@@ -32,6 +33,7 @@ import coop.cirrane.node.config.SigningKeys;
 import coop.cirrane.node.config.TlsKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -79,13 +81,17 @@ final class HistoryFixture {
   }
 
   Proposal createProposal(String type, String key, String value) {
+    return createProposal(type, key, value, 1_000);
+  }
+
+  Proposal createProposal(String type, String key, String value, long lifetimeMs) {
     return new Proposal(
         member.memberId(),
         member.key(),
         type,
         key,
         value,
-        timeNs / 1_000_000 + 1_000,
+        timeNs / 1_000_000 + lifetimeMs,
         Proposal.ANY_VERSION,
         items.size());
   }
@@ -197,7 +203,8 @@ final class HistoryFixture {
         ledgerRoot,
         Digest.ZERO,
         nextSnapshotHash,
-        Digest.ZERO);
+        Digest.ZERO,
+        Optional.of(new HeaderExtension(0, 0, Digest.ZERO, Digest.ZERO, true)));
   }
 
   /** Signs with the first {@code signerCount} nodes. */
