@@ -14,6 +14,8 @@ import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.PackedBatch;
+import coop.cirrane.ledger.engine.EngineState;
+import coop.cirrane.ledger.page.PageView;
 import coop.cirrane.node.config.NodeConfig;
 import coop.cirrane.node.policy.rules.PolicyWatcher;
 import coop.cirrane.node.policy.rules.RuleSet;
@@ -23,6 +25,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -153,6 +156,14 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
       speculativeBlanks.put(batch.openingHash(), blanks);
     }
     return castChoices.fillBlanks(choices);
+  }
+
+  @Override
+  public ChoiceVector decidePage(PageView page, BitSet positions, EngineState state) {
+    var blanks = new BlankPositions(page.batch(), ChoiceVector.createBlank(page.layout().size()));
+    blanks.positions.and(positions);
+    blanks.positions.and(page.listOpenPositions());
+    return blanks.applyRules(rules, state, votes);
   }
 
   @Override
