@@ -15,6 +15,7 @@ import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.Release;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.crypto.KnownKeyScheme;
+import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.node.api.ApiServer;
@@ -43,6 +44,7 @@ import coop.cirrane.node.runtime.ReplicaThread;
 import coop.cirrane.node.runtime.Resources;
 import coop.cirrane.node.runtime.StageMetrics;
 import coop.cirrane.node.runtime.StartupChecks;
+import coop.cirrane.node.signer.CachingSignatureScheme;
 import coop.cirrane.node.signer.LocalSigner;
 import coop.cirrane.node.signer.RemoteSigner;
 import coop.cirrane.node.signer.SigningService;
@@ -74,7 +76,8 @@ public final class CirraneNode implements AutoCloseable {
   /** A node that starts into a load can take minutes to compile the verifier. */
   private static final Duration TABLE_TRIAL_TIMEOUT = Duration.ofMinutes(20);
 
-  private final KnownKeyScheme scheme = new KnownKeyScheme();
+  private final KnownKeyScheme knownKeyScheme = new KnownKeyScheme();
+  private final SignatureScheme scheme = new CachingSignatureScheme(knownKeyScheme);
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final SigningService signer;
   private final PrometheusMeterRegistry meterRegistry =
@@ -138,7 +141,7 @@ public final class CirraneNode implements AutoCloseable {
         resources.add(
             config.signer() == null
                 ? new LocalSigner(
-                    SigningKeys.read(config.signingKeyFile()), directory.getJournalFile())
+                    genesis, scheme, SigningKeys.read(config.signingKeyFile()), directory)
                 : RemoteSigner.connect(config.signer(), tlsKey, genesis.ledgerId(), this::fail));
     identity =
         new NodeIdentity(
@@ -212,7 +215,8 @@ public final class CirraneNode implements AutoCloseable {
             meterRegistry,
             this::fail);
     metrics = resources.add(new NodeMetrics(meterRegistry, identity, directory.getRoot()));
-    listeners.add(new ReplicaEventHandler(identity, scheme, transport, directory, this::fail));
+    listeners.add(
+        new ReplicaEventHandler(identity, knownKeyScheme, transport, directory, this::fail));
     listeners.add(metrics);
     listeners.add(new StageMetrics(meterRegistry, identity));
     listeners.add(policy);
@@ -265,7 +269,7 @@ public final class CirraneNode implements AutoCloseable {
               try {
                 LOG.info(
                     "lists of Ed25519 signatures are verified with {}",
-                    scheme.enableTablesIfFaster(TABLE_TRIAL_TIMEOUT)
+                    knownKeyScheme.enableTablesIfFaster(TABLE_TRIAL_TIMEOUT)
                         ? "comb tables"
                         : "the library, which is faster on this CPU");
               } catch (InterruptedException | IllegalStateException e) {

@@ -100,7 +100,7 @@ public final class ByzantineNode implements NodeProcess, Host, ReplicaListener {
             devnet.getMemberKeyFile(snapshot.getNode(snapshot.indexOf(nodeId)).memberId()));
     DataDirectory directory = DataDirectory.lock(config.dataDirectory());
     LocalSigner signer =
-        new LocalSigner(SigningKeys.read(config.signingKeyFile()), directory.getJournalFile());
+        new LocalSigner(genesis, getScheme(), SigningKeys.read(config.signingKeyFile()), directory);
     storage = LedgerStorage.open(directory.getRoot(), genesis, getScheme(), failure::complete);
     BlockLog blockLog = new BlockLog(directory.getBlockLogDirectory());
     List<SignedBlock> storedBlocks = blockLog.load();

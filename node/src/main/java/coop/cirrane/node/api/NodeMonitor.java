@@ -9,15 +9,15 @@ import coop.cirrane.consensus.read.Reachability;
 import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;
-import coop.cirrane.core.ballot.BallotRecord;
-import coop.cirrane.core.ballot.BallotSet;
-import coop.cirrane.core.ballot.BatchBallots;
-import coop.cirrane.core.ballot.LateBallots;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.block.Head;
-import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.range.RangeRecord;
+import coop.cirrane.core.range.VoterAttestation;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.archive.LedgerArchive;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -71,22 +71,7 @@ final class NodeMonitor implements ReplicaListener {
 
   @Override
   public void onCommitted(ExecutedBlock block, Optional<Head> head) {
-    long ballotCount = progress.recordedBallotCount();
-    for (BatchBallots ballots : block.block().getBody().ballots()) {
-      for (BallotRecord record : ballots.records()) {
-        int signerCount =
-            record.attestation() instanceof Attestation.Aggregate aggregate
-                ? aggregate.signers().size()
-                : 1;
-        ballotCount += (long) signerCount * record.choices().countBallots();
-      }
-    }
-    for (BallotSet set : block.block().getBody().ballotSets()) {
-      ballotCount += set.countBallots();
-    }
-    for (LateBallots late : block.block().getBody().lateBallots()) {
-      ballotCount += late.items().size();
-    }
+    long ballotCount = progress.recordedBallotCount() + countBallots(block.block());
     progress =
         new Progress(System.currentTimeMillis(), block.block().header().timestampMs(), ballotCount);
     if (progress.isRecent()) {
@@ -99,6 +84,23 @@ final class NodeMonitor implements ReplicaListener {
       nextHead = new CountDownLatch(1);
       previous.countDown();
     }
+  }
+
+  /** Counts no ballot of rules versions 1 to 3, whose blocks a node only replays. */
+  private static long countBallots(Block block) {
+    long ballotCount = 0;
+    for (BodyPart part : block.hasParts() ? block.getParts() : List.<BodyPart>of()) {
+      if (part instanceof BodyPart.Records(List<RangeRecord> records)) {
+        for (RangeRecord record : records) {
+          int signerCount =
+              record.attestation() instanceof VoterAttestation.Aggregate aggregate
+                  ? aggregate.signers().size()
+                  : 1;
+          ballotCount += (long) signerCount * record.choices().countBallots();
+        }
+      }
+    }
+    return ballotCount;
   }
 
   @Override

@@ -159,7 +159,7 @@ public final class SubmissionStore implements ReplicaListener, AutoCloseable {
   @Override
   public synchronized void onCommitted(ExecutedBlock block, Optional<Head> head) {
     if (!itemsById.isEmpty()) {
-      block.block().getBody().proposals().forEach(signed -> removeItem(signed.id()));
+      block.block().listProposals().forEach(signed -> removeItem(signed.id()));
     }
   }
 

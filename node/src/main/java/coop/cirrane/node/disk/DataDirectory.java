@@ -40,6 +40,11 @@ public final class DataDirectory implements AutoCloseable {
     return root.resolve("signing.journal");
   }
 
+  /** Returns the store of the signer's choices that a compaction has moved out of the journal. */
+  public Path getChoiceDirectory() {
+    return root.resolve("choices");
+  }
+
   public Path getBlockLogDirectory() {
     return root.resolve("blocks");
   }

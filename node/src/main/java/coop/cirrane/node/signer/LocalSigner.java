@@ -1,31 +1,40 @@
 package coop.cirrane.node.signer;
 
+import coop.cirrane.consensus.ballotsigning.BallotRequest;
 import coop.cirrane.consensus.signing.JournalRecord;
-import coop.cirrane.consensus.signing.Signer;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.signing.SigningResult;
+import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.crypto.BlsPrivateKey;
 import coop.cirrane.crypto.BlsPublicKey;
 import coop.cirrane.crypto.Ed25519PrivateKey;
 import coop.cirrane.crypto.Ed25519PublicKey;
+import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.node.config.SigningKeys;
-import coop.cirrane.node.disk.FileSigningJournal;
+import coop.cirrane.node.disk.DataDirectory;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 
 /** A signer whose keys are in this process. */
 public final class LocalSigner implements SigningService {
   private final Ed25519PrivateKey ed25519Key;
   private final BlsPrivateKey blsKey;
-  private final FileSigningJournal journal;
-  private final Signer signer;
+  private final JournaledSigners signers;
 
-  public LocalSigner(SigningKeys keys, Path journalFile) {
+  /** Opens the journal and the choice store in {@code directory}. */
+  public LocalSigner(
+      Genesis genesis, SignatureScheme scheme, SigningKeys keys, DataDirectory directory)
+      throws IOException {
     ed25519Key = keys.toEd25519Key();
     blsKey = keys.toBlsKey();
-    journal = new FileSigningJournal(journalFile);
-    signer = new Signer(ed25519Key, blsKey, journal);
+    signers =
+        new JournaledSigners(
+            genesis,
+            scheme,
+            ed25519Key,
+            blsKey,
+            directory.getJournalFile(),
+            directory.getChoiceDirectory());
   }
 
   @Override
@@ -40,16 +49,22 @@ public final class LocalSigner implements SigningService {
 
   @Override
   public List<JournalRecord> getRecords() {
-    return signer.getRecords();
+    return signers.getVoteRecords();
   }
 
   @Override
   public List<SigningResult> process(List<SigningRequest> requests) {
-    return signer.process(requests);
+    return process(requests, List.of()).votes();
   }
 
   @Override
-  public void close() throws IOException {
-    journal.close();
+  public JournaledSigners.Results process(
+      List<SigningRequest> voteRequests, List<BallotRequest> ballotRequests) {
+    return signers.process(voteRequests, ballotRequests);
+  }
+
+  @Override
+  public void close() {
+    signers.close();
   }
 }

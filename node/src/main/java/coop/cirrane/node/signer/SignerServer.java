@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.io.Closeables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.consensus.signing.JournalRecord;
+import coop.cirrane.consensus.signing.Signer;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.signing.SigningResult;
 import coop.cirrane.core.codec.DecodingException;
@@ -15,6 +16,7 @@ import coop.cirrane.node.config.SigningKeys;
 import coop.cirrane.node.config.TlsKey;
 import coop.cirrane.node.disk.DataDirectory;
 import coop.cirrane.node.disk.DurableFiles;
+import coop.cirrane.node.disk.FileSigningJournal;
 import coop.cirrane.node.runtime.Resources;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -46,7 +48,8 @@ public final class SignerServer implements AutoCloseable {
   private final BlockingQueue<Socket> unauthenticatedSockets =
       new ArrayBlockingQueue<>(MAX_HANDSHAKE_COUNT);
   private final SSLContext tlsContext;
-  private final LocalSigner signer;
+  private final SigningKeys keys;
+  private final Signer signer;
   private final ServerSocket listener;
   private final Thread listenerThread;
   private final Path ledgerIdFile;
@@ -59,10 +62,12 @@ public final class SignerServer implements AutoCloseable {
           SignerChannel.createContext(TlsKey.read(config.tlsKeyFile()), config.nodeTlsKeyHash());
       DataDirectory directory = resources.add(DataDirectory.lock(config.dataDirectory()));
       ledgerIdFile = directory.getLedgerIdFile();
+      keys = SigningKeys.read(config.signingKeyFile());
       signer =
-          resources.add(
-              new LocalSigner(
-                  SigningKeys.read(config.signingKeyFile()), directory.getJournalFile()));
+          new Signer(
+              keys.toEd25519Key(),
+              keys.toBlsKey(),
+              resources.add(new FileSigningJournal(directory.getJournalFile())));
       ledgerId = readLedgerId(ledgerIdFile);
       checkLedgerId(config);
       listener = resources.add(new ServerSocket());
@@ -170,7 +175,10 @@ public final class SignerServer implements AutoCloseable {
     activeChannel = channel;
     checkActive(channel);
     return new SignerChannel.Greeting(
-        signer.getEd25519Key(), signer.getBlsKey(), ledgerId, signer.getRecords());
+        keys.toEd25519Key().getPublicKey(),
+        keys.toBlsKey().getPublicKey(),
+        ledgerId,
+        signer.getRecords());
   }
 
   /** The journal's records name only epoch numbers, so the first node fixes their ledger. */
