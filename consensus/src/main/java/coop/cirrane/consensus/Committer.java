@@ -2,7 +2,6 @@ package coop.cirrane.consensus;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import coop.cirrane.consensus.evidence.ChainConflicts;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.protocol.EpochCertificate;
 import coop.cirrane.consensus.protocol.Message;
@@ -103,7 +102,6 @@ final class Committer {
     replica.ledger().commit(executed, head);
     shared.forkDetector.onCommitted(block, instance.certificates.getUncommittedFinalizations());
     shared.outbox.onCommitted(executed);
-    shared.chainConflicts.forEach(ChainConflicts::runChecks);
 
     shared.blockClock.onCommitted();
     shared.fence.onCommitted(executed, head.isPresent());

@@ -32,7 +32,6 @@ import coop.cirrane.consensus.pacing.CatchUpRules;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.EpochCertificate;
 import coop.cirrane.consensus.protocol.Message;
-import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.consensus.records.RecordSender;
 import coop.cirrane.consensus.recovery.EpochRequester;
 import coop.cirrane.consensus.recovery.QueryLimiter;
@@ -49,7 +48,6 @@ import coop.cirrane.consensus.sync.BlockFetcher;
 import coop.cirrane.consensus.sync.CertificateFetcher;
 import coop.cirrane.consensus.sync.ChainComparator;
 import coop.cirrane.core.block.Block;
-import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.SignedBlock;
@@ -134,7 +132,7 @@ final class EpochInstance {
     pacemaker =
         new Pacemaker(context, certificates, tree, shared.viewTimeout, shared.windowHistory);
     availability = new Availability(context, certificates, shared.clockProbe);
-    claimExchange = new ClaimExchange(context, certificates, tree::find, claimServices);
+    claimExchange = new ClaimExchange(context, certificates, claimServices);
     detector = claimExchange.detector;
     fetcher = new BlockFetcher(context, certificates, tree, pacemaker);
     relay = new Relay(context, certificates, tree, availability);
@@ -299,13 +297,11 @@ final class EpochInstance {
       }
       case Message.Ballots ballots -> onBallots(senderIndex, ballots);
       case Message.LateVote vote -> {
-        claimExchange.onLateRecord(senderIndex, vote.record());
         pipeline.onMessage(senderIndex, vote);
       }
       case Message.Submission _, Message.InputSubmission _, Message.Records _ ->
           pipeline.onMessage(senderIndex, message);
       case Message.Escalation escalation -> {
-        holdEscalatedBallots(senderIndex, escalation.input());
         onEscalation(senderIndex, escalation);
       }
       case Message.InputEscalation escalation -> onEscalation(senderIndex, escalation);
@@ -336,20 +332,11 @@ final class EpochInstance {
   }
 
   private void onBallots(int senderIndex, Message.Ballots ballots) {
-    claimExchange.onSets(senderIndex, ballots.sets());
+
     if (ballots.isForRelay()) {
       ballotRelay.forwardSets(senderIndex, ballots.sets());
     } else {
       pipeline.onMessage(senderIndex, ballots);
-    }
-  }
-
-  private void holdEscalatedBallots(int senderIndex, BlockBody input) {
-    if (LegacyInputPipeline.isEscalatable(input)) {
-      input.lateBallots().forEach(record -> claimExchange.onLateRecord(senderIndex, record));
-      input
-          .ballotSets()
-          .forEach(set -> claimExchange.onSets(senderIndex, List.of(new SharedSet(set))));
     }
   }
 
@@ -576,7 +563,7 @@ final class EpochInstance {
     pipeline.runMaintenance();
     ballotRelay.runMaintenance();
     epochRequester.runMaintenance(ballotCaster.hasUnsignableChoice());
-    claimExchange.runMaintenance(ballotCaster.areBallotsLate());
+    claimExchange.runMaintenance();
     collector.prune();
   }
 
@@ -636,7 +623,7 @@ final class EpochInstance {
             recovery.getHighestWindow(context.getEpochNumber(), certificates.getCurrentWindow()),
             certificates.getHighestCertificates(),
             claimExchange.findVotes(senderIndex),
-            claimExchange.findSets(senderIndex)));
+            List.of()));
   }
 
   /** A forced node votes before this holds. */

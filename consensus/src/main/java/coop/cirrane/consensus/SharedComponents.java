@@ -3,7 +3,6 @@ package coop.cirrane.consensus;
 import coop.cirrane.consensus.ballot.OwnBallots;
 import coop.cirrane.consensus.casting.OwnFence;
 import coop.cirrane.consensus.casting.RecordCaster;
-import coop.cirrane.consensus.evidence.ChainConflicts;
 import coop.cirrane.consensus.evidence.ClaimLog;
 import coop.cirrane.consensus.evidence.RetentionClock;
 import coop.cirrane.consensus.host.ReplicaContext;
@@ -21,10 +20,8 @@ import coop.cirrane.consensus.sync.ChainComparator;
 import coop.cirrane.consensus.sync.ChainSync;
 import coop.cirrane.consensus.sync.ForkDetector;
 import coop.cirrane.core.evidence.Evidence;
-import coop.cirrane.ledger.BallotChecks;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** The components that outlive an epoch. None of them refers to an {@link EpochInstance}. */
 final class SharedComponents {
@@ -42,7 +39,7 @@ final class SharedComponents {
   final ChainSync chainSync;
   final RetentionClock retentionClock = new RetentionClock();
   final ClaimLog claimLog;
-  final List<ChainConflicts> chainConflicts;
+
   final OwnBallots ownBallots;
   final OwnFence fence;
   final RecordCaster recordCaster;
@@ -58,10 +55,7 @@ final class SharedComponents {
     recordCaster = new RecordCaster(fence);
     recovery = new Recovery(replica, journalRecords, fence);
     claimLog = new ClaimLog(replica, retentionClock, outbox::streamEvidence);
-    chainConflicts =
-        Stream.of(BallotChecks.Kind.values())
-            .map(kind -> new ChainConflicts(replica, kind, claimLog, outbox::addOwnEvidence))
-            .toList();
+
     ownBallots = new OwnBallots(journalRecords);
     barriers = new ReadBarriers(replica);
     blockServer = new BlockServer(replica);

@@ -3,13 +3,9 @@ package coop.cirrane.consensus;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import coop.cirrane.consensus.evidence.ChainConflicts;
-import coop.cirrane.consensus.evidence.ChoiceSearches;
 import coop.cirrane.consensus.evidence.ClaimExchange;
-import coop.cirrane.consensus.evidence.ClaimLimits;
+import coop.cirrane.consensus.evidence.ClaimLimit;
 import coop.cirrane.consensus.evidence.ClaimRouter;
-import coop.cirrane.consensus.evidence.HistoryChecks;
-import coop.cirrane.consensus.evidence.LateRecordClaims;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
@@ -38,7 +34,7 @@ final class StepLoop {
   private final MessageRouter router;
   private final ClaimRouter claimRouter;
   private final Pruner pruner;
-  private final HistoryChecks historyChecks;
+
   private final ClaimExchange.Services claimServices;
   private final List<SignedBlock> storedBlocks;
   private EpochInstance instance;
@@ -60,25 +56,19 @@ final class StepLoop {
                 request -> getShared().recovery.onSigningRequest(request)));
     shared = new SharedComponents(replica, journalRecords);
     committer = new Committer(shared);
-    LateRecordClaims lateRecords = new LateRecordClaims(replica, shared.claimLog);
+
     claimRouter =
-        new ClaimRouter(
-            shared.retentionClock,
-            shared.claimLog,
-            lateRecords,
-            new ChoiceSearches(replica, lateRecords, shared.outbox::addOwnEvidence),
-            this::createClosedExchange);
+        new ClaimRouter(shared.retentionClock, shared.claimLog, this::createClosedExchange);
+
     router = new MessageRouter(shared, committer, claimRouter);
     pruner = new Pruner(replica, shared.ownBallots, shared.recovery);
-    historyChecks = new HistoryChecks(replica, shared.outbox::addOwnEvidence);
+
     claimServices =
         new ClaimExchange.Services(
             shared.retentionClock,
             shared.claimLog,
-            new ClaimLimits(),
-            lateRecords,
+            new ClaimLimit(64 << 20, 0),
             shared.outbox::addOwnEvidence,
-            claimRouter::onCommitted,
             () -> getInstance().getUpcomingLeaderIds());
     instance = createInstance(EpochInstance.CarriedState.createInitial());
   }
@@ -200,7 +190,7 @@ final class StepLoop {
                   createContext(replica.ledger().findEpoch(epochNumber).orElseThrow());
               context.close();
               return new ClaimExchange(
-                  context, new CertificateStore(head.header().view()), _ -> null, claimServices);
+                  context, new CertificateStore(head.header().view()), claimServices);
             });
   }
 
@@ -230,7 +220,7 @@ final class StepLoop {
     shared.claimLog.drainStoredEvidence(
         instance.context.getEpochNumber(), shared.outbox::addOwnEvidence);
     claimRouter.onEpochStarted(instance.claimExchange);
-    shared.chainConflicts.forEach(ChainConflicts::runChecks);
+
     instance.context.runLater(0, () -> router.routeEarlyMessages(instance));
     shared.barriers.onEpochStarted(instance.context);
   }
@@ -277,7 +267,7 @@ final class StepLoop {
       }
       shared.outbox.runMaintenance();
       instance.runMaintenance();
-      historyChecks.runMaintenance();
+
       pruner.prune(instance);
       claimRouter.runMaintenance();
     }

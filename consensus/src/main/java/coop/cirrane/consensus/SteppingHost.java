@@ -59,11 +59,6 @@ record SteppingHost(
   }
 
   @Override
-  public <T> void offloadSearch(Supplier<T> work, Consumer<T> onResult) {
-    host.offloadSearch(work, result -> runStep.accept(() -> onResult.accept(result)));
-  }
-
-  @Override
   public void sign(SigningRequest request, Consumer<SigningResult> onResult) {
     onSigningRequest.accept(request);
     host.sign(request, result -> runStep.accept(() -> onResult.accept(result)));

@@ -72,16 +72,6 @@ public final class NodeHost implements Host, AutoCloseable {
   private final long startTimeNs = System.nanoTime();
   private final StallMeter stallMeter = new StallMeter();
 
-  /** One search can take seconds, so it gets only idle time (journal/history-search-cost.md). */
-  @SuppressWarnings("ThreadPriorityCheck") // Affects latency only.
-  private final ExecutorService searchThread =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform()
-              .name("history-search")
-              .daemon()
-              .priority(Thread.MIN_PRIORITY)
-              .factory());
-
   @SuppressWarnings("ThreadPriorityCheck") // Affects latency only.
   private final ExecutorService workers =
       Executors.newFixedThreadPool(
@@ -209,16 +199,7 @@ public final class NodeHost implements Host, AutoCloseable {
 
   @Override
   public <T> void offload(Supplier<T> work, Consumer<T> onResult) {
-    offloadTo(workers, work, onResult);
-  }
-
-  @Override
-  public <T> void offloadSearch(Supplier<T> work, Consumer<T> onResult) {
-    offloadTo(searchThread, work, onResult);
-  }
-
-  private <T> void offloadTo(ExecutorService executor, Supplier<T> work, Consumer<T> onResult) {
-    executor.execute(
+    workers.execute(
         () -> {
           try {
             T result = work.get();
@@ -324,7 +305,7 @@ public final class NodeHost implements Host, AutoCloseable {
   public void close() {
     stallMeter.close();
     workers.close();
-    searchThread.close();
+
     signerThread.close();
     blockLogThread.close();
     claimLogThread.close();

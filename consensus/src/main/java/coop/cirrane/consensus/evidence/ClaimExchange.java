@@ -1,31 +1,21 @@
 package coop.cirrane.consensus.evidence;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
-import coop.cirrane.consensus.evidence.BallotClaims.Source;
 import coop.cirrane.consensus.evidence.EarlyVotes.EarlyVote;
 import coop.cirrane.consensus.evidence.EquivocationDetector.HeldVote;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.protocol.Message;
-import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.consensus.safety.CertificateStore;
-import coop.cirrane.consensus.safety.PendingBlock;
-import coop.cirrane.core.ballot.BallotSet;
-import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.block.Block;
-import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Attestation;
-import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.evidence.SignedClaim.OfVote;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
-import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.ExecutedBlock;
-import coop.cirrane.ledger.UnrecordedChoices;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,16 +24,13 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Holds one epoch's signed claims, and brings together conflicting ones that different nodes hold.
@@ -68,9 +55,6 @@ public final class ClaimExchange {
   /** Some honest node times out alone in most windows, and a broadcast to 600 takes 30 ms. */
   private static final long NULLIFY_BROADCAST_INTERVAL_MS = 2_000;
 
-  /** Both are per maintenance run, in the memory that a receiver needs. The last set may exceed. */
-  private static final int MAX_FORWARDED_BYTES = 64 << 10;
-
   private static final int MAX_FORWARDED_BYTES_IF_LATE = 4 << 10;
 
   private static final int MAX_UNCHECKED_VOTES_PER_SENDER = 64;
@@ -87,18 +71,15 @@ public final class ClaimExchange {
   public record Services(
       RetentionClock clock,
       ClaimLog log,
-      ClaimLimits limits,
-      LateRecordClaims lateRecords,
+      ClaimLimit limit,
       Consumer<Evidence> onEvidence,
-      Consumer<ExecutedBlock> onCommitted,
       Supplier<List<String>> getAggregatorIds) {}
 
   public final EpochContext context;
   public final EquivocationDetector detector;
   private final CertificateStore certificates;
   private final Services services;
-  private final BallotClaims ballotClaims;
-  private final RecentSets recentSets;
+
   private final List<OfVote> claimsToBroadcast = new ArrayList<>();
   private final EarlyVotes earlyVotes;
 
@@ -107,7 +88,7 @@ public final class ClaimExchange {
 
   private final int[] checkedCountsBySender;
   private final int[] lateCountsBySender;
-  private Function<Digest, @Nullable PendingBlock> findPendingBlock;
+
   private int checkedClaimCount;
   private int checkedNullifyCount;
   private long lastBroadcastMs = ReplicaContext.NEVER_MS;
@@ -118,53 +99,30 @@ public final class ClaimExchange {
    */
   boolean wasDropped;
 
-  /** {@code findPendingBlock} returns the uncommitted block with a hash, or null. */
-  public ClaimExchange(
-      EpochContext context,
-      CertificateStore certificates,
-      Function<Digest, @Nullable PendingBlock> findPendingBlock,
-      Services services) {
+  public ClaimExchange(EpochContext context, CertificateStore certificates, Services services) {
+
     this.context = context;
     this.certificates = certificates;
     this.services = services;
-    this.findPendingBlock = findPendingBlock;
+
     OffenseReporter reporter = new OffenseReporter(context.getEpochNumber(), services.onEvidence);
-    ClaimLimits limits = services.limits;
+
     detector =
-        new EquivocationDetector(context, services.clock, reporter, services.log, limits.votes);
-    ballotClaims =
-        new BallotClaims(
-            context,
-            reporter,
-            services.clock,
-            services.log,
-            limits.ballots,
-            openingHash ->
-                Optional.ofNullable(this.findPendingBlock.apply(openingHash))
-                    .map(pending -> pending.header().batchSize())
-                    .or(
-                        () ->
-                            context
-                                .replica
-                                .getFinalizedState()
-                                .findBatch(openingHash)
-                                .map(Batch::size)));
-    earlyVotes = new EarlyVotes(context, services.clock, reporter, detector, limits.votes);
-    recentSets = new RecentSets(context, ballotClaims);
+        new EquivocationDetector(context, services.clock, reporter, services.log, services.limit);
+
+    earlyVotes = new EarlyVotes(context, services.clock, reporter, detector, services.limit);
+
     lateCountsBySender = new int[context.getNodeCount()];
     checkedCountsBySender = new int[context.getNodeCount()];
 
     Snapshot snapshot = context.epoch.snapshot();
-    limits.votes.addStore(snapshot, new VoteQueueStore(uncheckedVotesBySender));
-    limits.votes.addStore(snapshot, earlyVotes.asStore());
-    limits.votes.addStore(snapshot, detector.asStore());
-    limits.ballots.addStore(snapshot, ballotClaims);
+    services.limit.addStore(snapshot, new VoteQueueStore(uncheckedVotesBySender));
+    services.limit.addStore(snapshot, earlyVotes.asStore());
+    services.limit.addStore(snapshot, detector.asStore());
   }
 
-  /** Passes on the claims that outlive the exchange. Nothing may use it afterwards. */
   void close() {
-    services.limits.removeEpoch(context.getEpochNumber());
-    services.lateRecords.onExchangeClosed(context.epoch, ballotClaims.listIncompleteSets());
+    services.limit.removeEpoch(context.getEpochNumber());
   }
 
   /** Takes back the claims that earlier processes of this node held in this epoch. */
@@ -185,14 +143,8 @@ public final class ClaimExchange {
           }
         }
         case ClaimRecord.Commit commit -> detector.onCommitted(commit);
-        case ClaimRecord.Ballots held ->
-            ballotClaims.addBallots(
-                new SharedSet(held.ballots()),
-                HeldBallots.UNKNOWN_SENDER,
-                Source.CLAIM_LOG,
-                context.getNowMs());
-        case ClaimRecord.ClosedBatch batch -> ballotClaims.addClosedBatch(batch.openingHash());
-        case ClaimRecord.Offense _, ClaimRecord.Arrival _, ClaimRecord.ChainCursor _ ->
+
+        case ClaimRecord.Offense _, ClaimRecord.Arrival _ ->
             throw new IllegalStateException("not a record of one exchange: " + stored);
       }
     }
@@ -240,64 +192,6 @@ public final class ClaimExchange {
     }
   }
 
-  /** Compares sets on their way to a block, whichever message carried them. */
-  public void onSets(int senderIndex, List<SharedSet> sets) {
-    if (!hasBallotSets()) {
-      return;
-    }
-    long nowMs = context.getNowMs();
-    logArrival(senderIndex, new Message.Ballots(context.getEpochNumber(), false, sets));
-    for (SharedSet shared : sets) {
-      if (context.isOpen()) {
-        recentSets.addSet(shared, senderIndex, nowMs);
-      } else {
-        ballotClaims.addBallots(shared, senderIndex, Source.SIGNER_OR_RELAY, nowMs);
-      }
-    }
-  }
-
-  public void onLateRecord(int senderIndex, LateBallots record) {
-    if (provesChangedChoices() && senderIndex != context.selfIndex) {
-      services.lateRecords.addRecord(context, senderIndex, record);
-    }
-  }
-
-  private boolean provesChangedChoices() {
-    return context.epoch.rulesVersion() == RulesVersion.THIRD;
-  }
-
-  /** From rules version 4 on a set is no ballot, and must start no search of the chain. */
-  private boolean hasBallotSets() {
-    return context.epoch.rulesVersion() < RulesVersion.FOURTH;
-  }
-
-  Stream<ChoiceSearches.Search> streamDueSearches(long headHeight) {
-    return provesChangedChoices() ? ballotClaims.streamDueSearches(headHeight) : Stream.empty();
-  }
-
-  void addRivals(String signerId, UnrecordedChoices.Rivals rivals) {
-    int signerIndex = context.epoch.snapshot().indexOf(signerId);
-    ballotClaims
-        .streamVerifiedBallots(signerIndex)
-        .map(set -> new UnrecordedChoices.SetOfEpoch(context.getEpochNumber(), set))
-        .forEach(rivals.sets()::add);
-  }
-
-  /** Marks the held claims that a block of this or a later epoch may contradict. */
-  void markChangedClaims(ExecutedBlock executed) {
-    long height = executed.block().header().height();
-    for (LateBallots record : executed.block().getBody().lateBallots()) {
-      String nodeId = executed.epoch().snapshot().getNode(record.signerIndex()).nodeId();
-      int signerIndex = context.epoch.snapshot().indexOf(nodeId);
-      ballotClaims.onSignerChanged(signerIndex, height);
-    }
-    if (executed.epoch().number() != context.getEpochNumber()) {
-      executed
-          .addedBallots()
-          .forEach(added -> ballotClaims.onBatchChanged(added.openingHash(), height));
-    }
-  }
-
   /** What this node sends to itself is its own, or was written when it arrived. */
   private void logArrival(int senderIndex, Message message) {
     if (senderIndex != context.selfIndex) {
@@ -309,27 +203,12 @@ public final class ClaimExchange {
     return new ClaimRecord.Arrival(context.getNodeId(senderIndex), message);
   }
 
-  /** Returns the claims that this node holds and that {@link #logBallots} does not write. */
   Stream<ClaimRecord.Arrival> streamPendingClaims() {
-    return Streams.concat(
-        recentSets.mapSets(
-            (senderIndex, shared) ->
-                createArrival(
-                    senderIndex,
-                    new Message.Ballots(context.getEpochNumber(), false, List.of(shared)))),
-        earlyVotes.streamVotes().map(early -> createArrival(early.senderIndex, early.message)));
+    return earlyVotes.streamVotes().map(early -> createArrival(early.senderIndex, early.message));
   }
 
   Stream<ClaimRecord> streamOldRecords() {
-    return Streams.concat(detector.streamOldRecords(), ballotClaims.streamOldRecords());
-  }
-
-  boolean hasRecentSets() {
-    return !recentSets.isEmpty();
-  }
-
-  boolean hasRecentBallots() {
-    return hasRecentSets() || ballotClaims.hasRecentBallots();
+    return detector.streamOldRecords();
   }
 
   /** Follows the ledger's commit, but precedes that of a boundary block. */
@@ -340,30 +219,10 @@ public final class ClaimExchange {
             context.getEpochNumber(), block.view(), block.hash(), block.header().closesEpoch());
     services.log.addRecord(commit);
     detector.onCommitted(commit);
-    if (block.header().extension().isPresent() || block.hasParts()) {
-      return; // It holds no ballot of rules versions 1 to 3.
-    }
-    recentSets.onCommitted(block.getBody());
-    services.onCommitted.accept(executed);
-    if (block.header().closesEpoch()) {
-      recentSets.passOnAllSets();
-      ballotClaims.compareWithFinalTallies();
-    }
-    ballotClaims.onCommitted(executed);
-    for (BallotSet set : executed.uncountedBallots().setsWithVoidLeaves()) {
-      ballotClaims.addBallots(
-          new SharedSet(set), HeldBallots.UNKNOWN_SENDER, Source.FINAL_BLOCK, context.getNowMs());
-    }
   }
 
   static boolean hasClaims(Message message) {
-    return message instanceof Message.Vote
-        || message instanceof Message.Ballots
-        || message instanceof Message.Claims
-        || message instanceof Message.LateVote
-        || (message instanceof Message.Escalation escalation
-            && escalation.input().ballotSets().size() + escalation.input().lateBallots().size()
-                == 1);
+    return message instanceof Message.Vote || message instanceof Message.Claims;
   }
 
   /** Takes the claims of a message. A sender that is ignored can still incriminate itself. */
@@ -376,25 +235,7 @@ public final class ClaimExchange {
         signerIndex -> signerIndex == senderIndex || !context.isIgnored(senderIndex);
     switch (message) {
       case Message.Vote vote -> holdVote(senderIndex, vote);
-      case Message.Ballots ballots ->
-          onSets(
-              senderIndex,
-              ballots.sets().stream()
-                  .filter(shared -> isAccepted.test(shared.set().signerIndex()))
-                  .toList());
-      case Message.LateVote vote when isAccepted.test(vote.record().signerIndex()) ->
-          onLateRecord(senderIndex, vote.record());
-      case Message.Escalation escalation when !escalation.input().lateBallots().isEmpty() ->
-          holdClaims(
-              peerId,
-              new Message.LateVote(message.epoch(), escalation.input().lateBallots().getFirst()));
-      case Message.Escalation escalation ->
-          holdClaims(
-              peerId,
-              new Message.Ballots(
-                  message.epoch(),
-                  false,
-                  Lists.transform(escalation.input().ballotSets(), SharedSet::new)));
+
       case Message.Claims claims ->
           onClaims(
               senderIndex,
@@ -402,26 +243,13 @@ public final class ClaimExchange {
                   claims.epoch(),
                   claims.claims().stream()
                       .filter(claim -> claim.attestation().streamSigners().allMatch(isAccepted))
-                      .toList(),
-                  claims.sets().stream()
-                      .filter(set -> isAccepted.test(set.signerIndex()))
                       .toList()));
       default -> {}
     }
   }
 
   public void onClaims(int senderIndex, Message.Claims claims) {
-    List<BallotSet> sets = hasBallotSets() ? claims.sets() : List.of();
-    if (!sets.isEmpty()) {
-      logArrival(senderIndex, new Message.Claims(claims.epoch(), List.of(), sets));
-    }
-    for (BallotSet set : sets) {
-      ballotClaims.addBallots(
-          new SharedSet(set),
-          senderIndex,
-          senderIndex == set.signerIndex() ? Source.SIGNER_OR_RELAY : Source.OTHER_HOLDER,
-          context.getNowMs());
-    }
+
     onForwardedVotes(senderIndex, claims.claims());
   }
 
@@ -465,7 +293,7 @@ public final class ClaimExchange {
       return checkForwardedVote(senderIndex, vote, false);
     }
     if (isAggregator && !isNullify) {
-      services.limits.votes.reserveBytes(VoteQueueStore.VOTE_BYTES);
+      services.limit.reserveBytes(VoteQueueStore.VOTE_BYTES);
       Deque<OfVote> votes =
           uncheckedVotesBySender.computeIfAbsent(senderIndex, _ -> new ArrayDeque<>());
       if (votes.size() < MAX_UNCHECKED_VOTES_PER_SENDER) {
@@ -542,36 +370,14 @@ public final class ClaimExchange {
         .toList();
   }
 
-  /** Like {@link #findVotes}, for unrecorded ballot sets. */
-  public List<BallotSet> findSets(int signerIndex) {
-    recentSets.passOnSetsOf(signerIndex);
-    return ballotClaims
-        .streamVerifiedBallots(signerIndex)
-        .limit(Message.MAX_RECOVERY_SET_COUNT)
-        .toList();
-  }
-
-  void logBallots() {
-    ballotClaims.logBallots();
-  }
-
-  /**
-   * {@code areBallotsLate} tells that this node's own ballots are overdue. Honest sets are then
-   * unrecorded in general, so it passes on fewer at a time.
-   */
-  public void runMaintenance(boolean areBallotsLate) {
-    if (!context.isOpen()) {
-      // Releases the block tree of the closed epoch.
-      findPendingBlock = _ -> null;
-    }
+  public void runMaintenance() {
     Arrays.fill(checkedCountsBySender, 0);
     Arrays.fill(lateCountsBySender, 0);
     checkedClaimCount = 0;
     checkedNullifyCount = 0;
     releaseEarlyVotes();
     detector.prune(certificates.getCurrentWindow());
-    recentSets.runMaintenance(areBallotsLate);
-    ballotClaims.runMaintenance();
+
     if (context.isOpen() && context.isReplaying()) {
       // The blocks that remain to be replayed record nearly all of the claims.
       return;
@@ -584,13 +390,6 @@ public final class ClaimExchange {
       claimsToBroadcast.addAll(0, votes);
     }
     broadcastClaimsIfDue();
-    List<BallotSet> dueBallots =
-        ballotClaims.takeDueBallots(
-            areBallotsLate ? MAX_FORWARDED_BYTES_IF_LATE : MAX_FORWARDED_BYTES);
-    for (List<BallotSet> chunk : Lists.partition(dueBallots, Message.MAX_CLAIM_COUNT)) {
-      context.send(
-          streamFixedAggregators(), new Message.Claims(context.getEpochNumber(), List.of(), chunk));
-    }
   }
 
   /** One of them may have dropped a closed epoch, which therefore also has the upcoming leaders. */

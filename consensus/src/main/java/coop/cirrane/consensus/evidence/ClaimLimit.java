@@ -12,7 +12,7 @@ import java.util.function.IntFunction;
  * The total limit on one kind of held claims, over all signers and epochs. A node that exceeds its
  * share of {@link ClaimAccounts} loses the claims of its oldest epoch first.
  */
-final class ClaimLimit {
+public final class ClaimLimit {
   /** One epoch's claims. {@code getAccount} takes a node index of that epoch. */
   interface Store {
     void countBytes(IntFunction<Account> getAccount);
@@ -35,7 +35,7 @@ final class ClaimLimit {
   private long uncountedByteCount;
 
   /** The weights of the newest epoch divide {@code weightedByteCount} of {@code maxByteCount}. */
-  ClaimLimit(long maxByteCount, long weightedByteCount) {
+  public ClaimLimit(long maxByteCount, long weightedByteCount) {
     this.maxByteCount = maxByteCount;
     this.weightedByteCount = weightedByteCount;
   }

@@ -11,11 +11,8 @@ import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.evidence.Evidence;
-import coop.cirrane.ledger.BallotChecks;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -40,8 +37,7 @@ public final class ClaimLog {
       MultimapBuilder.treeKeys().arrayListValues().build();
   private final List<ClaimRecord.Arrival> storedArrivals = new ArrayList<>();
   private final List<Evidence> storedEvidence = new ArrayList<>();
-  private final Map<BallotChecks.Kind, ClaimRecord.ChainCursor> chainCursors =
-      new EnumMap<>(BallotChecks.Kind.class);
+
   private final List<ClaimRecord> unwrittenRecords = new ArrayList<>();
   private final List<ClaimRecord> unwrittenArrivals = new ArrayList<>();
 
@@ -67,41 +63,20 @@ public final class ClaimLog {
   }
 
   private void loadChunks() {
-    LoadedClaims claims = new LoadedClaims(replica);
     for (byte[] chunk : replica.host().takeStoredClaims()) {
       try {
-        ByteReader.decode(chunk, ClaimLog::readRecords)
-            .forEach(record -> addStoredRecord(record, claims));
+        ByteReader.decode(chunk, ClaimLog::readRecords).forEach(this::addStoredRecord);
       } catch (DecodingException e) {
         reportSkippedClaims(e);
       }
     }
-    claims.drainRecords(
-        record -> {
-          if (record instanceof ClaimRecord.Arrival arrival) {
-            storedArrivals.add(arrival);
-          } else {
-            storedRecords.put(record.epoch(), record);
-          }
-        });
   }
 
-  private void addStoredRecord(ClaimRecord record, LoadedClaims claims) {
+  private void addStoredRecord(ClaimRecord record) {
     switch (record) {
-      // Only late records are also in the generations, which arrivalQuota does not limit.
-      case ClaimRecord.Arrival arrival when !isLateRecord(arrival) -> storedArrivals.add(arrival);
+      case ClaimRecord.Arrival arrival -> storedArrivals.add(arrival);
       case ClaimRecord.Offense offense -> storedEvidence.add(offense.evidence());
-      case ClaimRecord.ChainCursor cursor -> chainCursors.put(cursor.kind(), cursor);
-      default -> claims.addRecord(record);
-    }
-  }
-
-  private static boolean isLateRecord(ClaimRecord.Arrival arrival) {
-    try {
-      return arrival.decodeMessage() instanceof Message.LateVote;
-    } catch (DecodingException e) {
-      // drainStoredArrivals reports it.
-      return false;
+      default -> storedRecords.put(record.epoch(), record);
     }
   }
 
@@ -156,18 +131,6 @@ public final class ClaimLog {
     this.streamOldRecords = streamOldRecords;
   }
 
-  long getChainCursor(BallotChecks.Kind kind) {
-    ClaimRecord.ChainCursor cursor = chainCursors.get(kind);
-    return cursor == null ? 0 : cursor.height();
-  }
-
-  void setChainCursor(BallotChecks.Kind kind, long height) {
-    ClaimRecord.ChainCursor cursor =
-        new ClaimRecord.ChainCursor(replica.getFinalizedState().epoch().number(), kind, height);
-    chainCursors.put(kind, cursor);
-    addRecord(cursor);
-  }
-
   public void addEvidence(Evidence evidence) {
     addRecord(new ClaimRecord.Offense(evidence.epoch(), evidence));
   }
@@ -189,7 +152,7 @@ public final class ClaimLog {
         generationStartMs = clock.getTimeMs();
         streamUnrecordedEvidence.get().forEach(this::addEvidence);
         storedEvidence.forEach(this::addEvidence);
-        unwrittenRecords.addAll(chainCursors.values());
+
         streamOldRecords.get().forEach(this::addRecord);
       }
       appendRecords(

@@ -1,10 +1,7 @@
 package coop.cirrane.consensus.evidence;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.Limits;
-import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
@@ -13,16 +10,14 @@ import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.crypto.BlsSignature;
-import coop.cirrane.ledger.BallotChecks.Kind;
 import java.nio.ByteBuffer;
-import java.util.List;
 
 /** One record of the {@link ClaimLog}. */
 public sealed interface ClaimRecord extends Encodable {
   long epoch();
 
   static ClaimRecord read(ByteReader reader) {
-    int tag = reader.readTag(8);
+    int tag = reader.readTag(6);
     long epoch = reader.readLong();
     return switch (tag) {
       case 0 ->
@@ -33,17 +28,14 @@ public sealed interface ClaimRecord extends Encodable {
               reader.readUncompressedBlsSignature());
       case 1 -> new VerifiedVote(epoch, VerifiedVote.readVote(reader));
       case 2 -> new Commit(epoch, reader.readLong(), Digest.read(reader), reader.readBoolean());
-      case 3 -> new Ballots(epoch, Ballots.readSet(reader));
+
       case 4 -> new Offense(epoch, Evidence.read(reader));
       case 5 ->
           new Arrival(
               epoch,
               reader.readString(Limits.MAX_IDENTIFIER_LENGTH),
               reader.readBytes(Message.MAX_BYTE_COUNT));
-      case 6 -> new ClosedBatch(epoch, Digest.read(reader));
-      default ->
-          new ChainCursor(
-              epoch, Kind.values()[reader.readTag(Kind.values().length)], reader.readLong());
+      default -> throw new IllegalArgumentException("unsupported tag " + tag);
     };
   }
 
@@ -82,20 +74,6 @@ public sealed interface ClaimRecord extends Encodable {
     }
   }
 
-  /** Unverified ballots that no final block had recorded. */
-  record Ballots(long epoch, BallotSet ballots) implements ClaimRecord {
-    private static BallotSet readSet(ByteReader reader) {
-      List<BallotSet> sets = BallotSet.readAll(reader, 1);
-      checkArgument(sets.size() == 1, "the set count must be 1, got %s", sets.size());
-      return sets.getFirst();
-    }
-
-    @Override
-    public void write(ByteWriter writer) {
-      BallotSet.writeAll(writer.writeByte(3).writeLong(epoch), List.of(ballots));
-    }
-  }
-
   /** A message with claims that no other record holds yet. It stays encoded, which is compact. */
   record Arrival(long epoch, String senderId, ByteBuffer encoded) implements ClaimRecord {
     private Arrival(long epoch, String senderId, byte[] encoded) {
@@ -117,22 +95,6 @@ public sealed interface ClaimRecord extends Encodable {
     @Override
     public void write(ByteWriter writer) {
       writer.writeByte(5).writeLong(epoch).writeString(senderId).writeBytes(encoded.array());
-    }
-  }
-
-  /** A batch that has left the state. */
-  record ClosedBatch(long epoch, Digest openingHash) implements ClaimRecord {
-    @Override
-    public void write(ByteWriter writer) {
-      writer.writeByte(6).writeLong(epoch).write(openingHash);
-    }
-  }
-
-  /** The lowest height whose checks of {@code kind} this node may not have made. */
-  record ChainCursor(long epoch, Kind kind, long height) implements ClaimRecord {
-    @Override
-    public void write(ByteWriter writer) {
-      writer.writeByte(7).writeLong(epoch).writeByte(kind.ordinal()).writeLong(height);
     }
   }
 

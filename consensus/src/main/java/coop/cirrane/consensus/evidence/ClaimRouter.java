@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import coop.cirrane.consensus.collect.PeerByteQuota;
 import coop.cirrane.consensus.protocol.Message;
-import coop.cirrane.core.evidence.SignedClaim;
-import coop.cirrane.ledger.ExecutedBlock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -37,8 +35,7 @@ public final class ClaimRouter {
 
   private final RetentionClock clock;
   private final ClaimLog log;
-  private final LateRecordClaims lateRecords;
-  private final ChoiceSearches searches;
+
   private final VoteResends voteResends = new VoteResends();
   private final LongFunction<Optional<ClaimExchange>> createClosedExchange;
   private final NavigableMap<Long, ClosedEpoch> closedEpochs = new TreeMap<>();
@@ -52,19 +49,12 @@ public final class ClaimRouter {
   public ClaimRouter(
       RetentionClock clock,
       ClaimLog log,
-      LateRecordClaims lateRecords,
-      ChoiceSearches searches,
       LongFunction<Optional<ClaimExchange>> createClosedExchange) {
     this.clock = clock;
     this.log = log;
-    this.lateRecords = lateRecords;
-    this.searches = searches;
+
     this.createClosedExchange = createClosedExchange;
-    log.setOldRecordSource(
-        () ->
-            Stream.concat(
-                lateRecords.streamArrivals(true),
-                streamExchanges().flatMap(ClaimExchange::streamOldRecords)));
+    log.setOldRecordSource(() -> streamExchanges().flatMap(ClaimExchange::streamOldRecords));
   }
 
   /** Restores the stored claims of the epochs up to that of {@code exchange}. */
@@ -80,18 +70,8 @@ public final class ClaimRouter {
       }
     }
     exchange.restoreClaims();
-    log.drainStoredArrivals(this::restoreArrival);
+    log.drainStoredArrivals(this::routeClaims);
     routeDueClaims();
-  }
-
-  private void restoreArrival(String senderId, Message message) {
-    boolean isOld = message.epoch() < getEpochNumber() - RECENT_EPOCH_COUNT;
-    if (isOld) {
-      lateRecords.restoreOldClaim(message);
-    }
-    if (!isOld || !(message instanceof Message.LateVote)) {
-      routeClaims(senderId, message);
-    }
   }
 
   private void routeDueClaims() {
@@ -114,11 +94,8 @@ public final class ClaimRouter {
     }
     if (mustWait(message.epoch())) {
       // A waiting vote would replace an exchange, whose own votes would then be new again.
-      if (!(message instanceof Message.Claims claims && isDroppedEpoch(claims.epoch()))) {
+      if (!(message instanceof Message.Claims && isDroppedEpoch(message.epoch()))) {
         addLaterClaim(peerId, message);
-      } else if (!claims.sets().isEmpty() || !listBallotClaims(claims).isEmpty()) {
-        addLaterClaim(
-            peerId, new Message.Claims(claims.epoch(), listBallotClaims(claims), claims.sets()));
       }
     } else if (message.epoch() == getEpochNumber()) {
       getCurrentExchange().holdClaims(peerId, message);
@@ -131,12 +108,6 @@ public final class ClaimRouter {
         closed.exchange.holdClaims(peerId, message);
       }
     }
-  }
-
-  private static List<SignedClaim> listBallotClaims(Message.Claims claims) {
-    return claims.claims().stream()
-        .filter(claim -> !(claim instanceof SignedClaim.OfVote))
-        .toList();
   }
 
   private void addLaterClaim(String peerId, Message message) {
@@ -168,8 +139,7 @@ public final class ClaimRouter {
             .limit(MAX_OLD_EPOCH_COUNT)
             .toList();
     for (ClosedEpoch closed : List.copyOf(getOldEpochs().values())) {
-      if ((!waitingEpochs.isEmpty() || clock.hasExpired(closed.retentionStartMs))
-          && !closed.exchange.hasRecentBallots()) {
+      if ((!waitingEpochs.isEmpty() || clock.hasExpired(closed.retentionStartMs))) {
         removeClosedEpoch(closed.exchange.context.getEpochNumber());
       }
     }
@@ -179,11 +149,6 @@ public final class ClaimRouter {
           .forEach(this::reopenEpoch);
       routeDueClaims();
     }
-  }
-
-  public void onCommitted(ExecutedBlock executed) {
-    lateRecords.onCommitted(executed);
-    streamExchanges().forEach(exchange -> exchange.markChangedClaims(executed));
   }
 
   /** Follows a peer's start, or the loss of its connection or of messages to it. */
@@ -207,13 +172,7 @@ public final class ClaimRouter {
         exchange.context.getEpochNumber(), new ClosedEpoch(exchange, clock.getTimeMs()));
     NavigableMap<Long, ClosedEpoch> oldEpochs = getOldEpochs();
     if (oldEpochs.size() > MAX_OLD_EPOCH_COUNT) {
-      removeClosedEpoch(
-          oldEpochs.keySet().stream()
-              .filter(
-                  epochNumber ->
-                      !requireNonNull(oldEpochs.get(epochNumber)).exchange.hasRecentBallots())
-              .findFirst()
-              .orElse(oldEpochs.firstKey()));
+      removeClosedEpoch(oldEpochs.firstKey());
     }
   }
 
@@ -245,11 +204,10 @@ public final class ClaimRouter {
                     && clock.hasExpired(Math.max(claim.retentionStartMs, lastReplayMs)),
             Integer.MAX_VALUE);
     replaceOldEpochs();
-    closedEpochs.values().forEach(closed -> closed.exchange.runMaintenance(false));
-    lateRecords.runMaintenance();
+    closedEpochs.values().forEach(closed -> closed.exchange.runMaintenance());
+
     if (!getCurrentExchange().context.isReplaying()) {
       voteResends.runMaintenance(getCurrentExchange().context, streamExchanges().toList());
-      searches.runMaintenance(streamExchanges().toList());
     }
     if (log.isCheckpointDue()) {
       writeCheckpoint();
@@ -262,12 +220,11 @@ public final class ClaimRouter {
     streamExchanges()
         .forEach(
             exchange -> {
-              exchange.logBallots();
               exchange.streamPendingClaims().forEach(pending::add);
             });
-    lateRecords.streamArrivals(false).forEach(pending::add);
+
     laterClaims.forEach(claim -> pending.add(claim.arrival));
-    log.writeCheckpoint(pending, streamExchanges().anyMatch(ClaimExchange::hasRecentSets));
+    log.writeCheckpoint(pending, false);
   }
 
   private Stream<ClaimExchange> streamExchanges() {

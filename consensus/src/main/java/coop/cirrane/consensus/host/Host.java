@@ -44,11 +44,6 @@ public interface Host {
   /** Runs {@code work}, which uses no replica state, on a worker thread. */
   <T> void offload(Supplier<T> work, Consumer<T> onResult);
 
-  /** Like {@link #offload}, for long reads of the store, which must delay no signature check. */
-  default <T> void offloadSearch(Supplier<T> work, Consumer<T> onResult) {
-    offload(work, onResult);
-  }
-
   /** Passes {@code request} to the signer. Requests and results keep their order. */
   void sign(SigningRequest request, Consumer<SigningResult> onResult);
 

@@ -252,7 +252,7 @@ public final class ChainSync {
     isReadingOrphans = true;
     replica
         .host()
-        .offloadSearch(
+        .offload(
             () -> ledger.readOrphanedChain(fromHeight, BlockServer.SEGMENT_BYTE_COUNT),
             result -> {
               isReadingOrphans = false;

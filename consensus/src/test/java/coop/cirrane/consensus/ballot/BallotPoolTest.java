@@ -302,10 +302,9 @@ class BallotPoolTest {
     leader = new LeaderFixture(chain, chain.network().scheme());
     long initialCount = countLoadedTallies();
 
-    leader.claims.onSets(0, sets);
     leader.pool.addSets(0, sets);
     chain.advanceTime(1_000);
-    leader.claims.runMaintenance(false);
+
     assertEquals(initialCount, countLoadedTallies());
     assertEquals(List.of(), commitBlock().ballotSets());
     assertTrue(

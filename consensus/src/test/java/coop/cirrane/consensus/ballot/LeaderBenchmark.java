@@ -118,10 +118,9 @@ class LeaderBenchmark {
           "commit",
           () -> {
             leader.pool.onCommitted(executed);
-            leader.claims.onCommitted(executed);
+
             if (isMaintenanceDue) {
               leader.pool.removeOldSets();
-              leader.claims.runMaintenance(false);
             }
           });
     }
@@ -157,9 +156,7 @@ class LeaderBenchmark {
                 group.forEach(
                     bytes ->
                         messages.add((Message.Ballots) ByteReader.decode(bytes, Message::read))));
-        measure(
-            "evidence",
-            () -> messages.forEach(message -> leader.claims.onSets(relayIndex, message.sets())));
+
         measure(
             "admit",
             () -> messages.forEach(message -> leader.pool.addSets(relayIndex, message.sets())));

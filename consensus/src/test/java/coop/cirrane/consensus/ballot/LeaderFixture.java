@@ -1,11 +1,6 @@
 package coop.cirrane.consensus.ballot;
 
 import com.google.common.reflect.Reflection;
-import coop.cirrane.consensus.evidence.ClaimExchange;
-import coop.cirrane.consensus.evidence.ClaimLimits;
-import coop.cirrane.consensus.evidence.ClaimLog;
-import coop.cirrane.consensus.evidence.LateRecordClaims;
-import coop.cirrane.consensus.evidence.RetentionClock;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.Host;
 import coop.cirrane.consensus.host.NodeIdentity;
@@ -14,7 +9,6 @@ import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.consensus.host.StepDelays;
 import coop.cirrane.consensus.protocol.Schedule;
-import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.NodeInfo;
@@ -24,14 +18,13 @@ import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.TestChain;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** The pool of the first window's leader over a test chain, whose time is also its clock. */
 final class LeaderFixture {
   final TestChain chain;
   final EpochContext context;
   final BallotPool pool;
-  final ClaimExchange claims;
+
   final List<BallotSet> verifiedSets = new ArrayList<>();
 
   LeaderFixture(TestChain chain, SignatureScheme scheme) {
@@ -59,21 +52,6 @@ final class LeaderFixture {
             new ReplicaListener() {});
     context = new EpochContext(replica, epoch, new StepDelays(host, 400), _ -> {});
     pool = new BallotPool(context, chain::getState, verifiedSets::addAll);
-    RetentionClock clock = new RetentionClock();
-    ClaimLog log = new ClaimLog(replica, clock, Stream::empty);
-    claims =
-        new ClaimExchange(
-            context,
-            new CertificateStore(-1),
-            _ -> null,
-            new ClaimExchange.Services(
-                clock,
-                log,
-                new ClaimLimits(),
-                new LateRecordClaims(replica, log),
-                _ -> {},
-                _ -> {},
-                List::of));
   }
 
   /** Returns whether the pool's ballots need the block. */

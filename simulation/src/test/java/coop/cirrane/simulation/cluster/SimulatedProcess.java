@@ -305,21 +305,6 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
   }
 
   @Override
-  public <T> void offloadSearch(Supplier<T> work, Consumer<T> onResult) {
-    offload(
-        work,
-        result -> {
-          int delayMs = pendingSearchDelayMs;
-          pendingSearchDelayMs = 0;
-          if (delayMs == 0) {
-            onResult.accept(result);
-          } else {
-            processor.schedule(delayMs * 1_000L, () -> onResult.accept(result));
-          }
-        });
-  }
-
-  @Override
   public <T> void offload(Supplier<T> work, Consumer<T> onResult) {
     SimulatedNode peer = chargedPeer;
     if (peer == null) {
