@@ -155,7 +155,7 @@ final class EpochInstance {
     ballotCaster =
         new BallotCaster(context, certificates, tree, ballotRelay, recovery, shared.ownBallots);
     recordSender = new RecordSender(context);
-    consents = new ConsentCollector(context, shared.fence, () -> shared.consentsToUpgrade);
+    consents = new ConsentCollector(context, shared.fence);
     caster = hasRecords() ? shared.recordCaster : ballotCaster;
     pipeline = createPipeline();
     proposer =

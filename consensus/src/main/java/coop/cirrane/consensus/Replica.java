@@ -177,15 +177,6 @@ public final class Replica {
   }
 
   /**
-   * Makes this process consent to the upgrade to rules version 4, and cast no ballot before it.
-   * Call it right after {@link #start}, with a ledger and a signer that implement that version. No
-   * node does yet, since its storage and policy need the older versions (journal/own-ballots.md).
-   */
-  public void consentToUpgrade() {
-    getLoop().getShared().consentsToUpgrade = true;
-  }
-
-  /**
    * Reports a closed connection. The peer then counts as having declined the current window, and
    * later ones until it connects again, so that a leader whose process has ended costs no timeout.
    */

@@ -44,8 +44,6 @@ final class SharedComponents {
   final OwnFence fence;
   final RecordCaster recordCaster;
 
-  boolean consentsToUpgrade;
-
   private Optional<ChainComparator.Fork> fork = Optional.empty();
 
   SharedComponents(ReplicaContext replica, List<JournalRecord> journalRecords) {

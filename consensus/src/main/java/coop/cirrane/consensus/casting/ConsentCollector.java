@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 
 /**
  * The consents to end one epoch of rules versions 1 to 3. A consenting node sends its own to the
@@ -21,20 +20,19 @@ import java.util.function.BooleanSupplier;
 public final class ConsentCollector {
   private final EpochContext context;
   private final OwnFence fence;
-  private final BooleanSupplier isConsenting;
+
   private final Map<Integer, BlsSignature> signaturesByNode = new TreeMap<>();
   private long weight;
   private boolean isSigning;
 
-  public ConsentCollector(EpochContext context, OwnFence fence, BooleanSupplier isConsenting) {
+  public ConsentCollector(EpochContext context, OwnFence fence) {
     this.context = context;
     this.fence = fence;
-    this.isConsenting = isConsenting;
   }
 
   /** Returns whether this node waits for the upgrade, and so casts no ballot in this epoch. */
   public boolean isActive() {
-    return isConsenting.getAsBoolean() && context.epoch.rulesVersion() < RulesVersion.FOURTH;
+    return context.epoch.rulesVersion() < RulesVersion.FOURTH;
   }
 
   /** Signs this node's consent, or repeats it. */

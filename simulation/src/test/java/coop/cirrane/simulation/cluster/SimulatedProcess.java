@@ -155,9 +155,6 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
     processor.enqueue(
         () -> {
           replica.start(signer.getRecords(), disk.loadBlocks());
-          if (node.consentsToUpgrade()) {
-            replica.consentToUpgrade();
-          }
         });
   }
 
