@@ -36,12 +36,13 @@ class ReleasedClusterTest {
   private static final String VERSION_1 = "d5b40f0";
   private static final String VERSION_2 = "a46afe3";
   private static final String LAST_VERSION_2 = "2ccc73b";
+  private static final String VERSION_3 = "12e0197";
   private static final SignatureScheme SCHEME = NativeSignatureScheme.INSTANCE;
 
   @TempDir private Path directory;
 
   @ParameterizedTest(name = "commit={0}")
-  @ValueSource(strings = {VERSION_1, VERSION_2, LAST_VERSION_2})
+  @ValueSource(strings = {VERSION_1, VERSION_2, LAST_VERSION_2, VERSION_3})
   void rebuildsEveryReceiptWithTheStoredIndexAndWithANewOne(String commit) throws IOException {
     try (ReleasedCluster cluster = new ReleasedCluster(commit, directory)) {
       // The index of node 0 is behind its segments. That of node 3 is complete, but lacks the end.
@@ -79,7 +80,7 @@ class ReleasedClusterTest {
   }
 
   @ParameterizedTest(name = "commit={0}")
-  @ValueSource(strings = {VERSION_1, VERSION_2, LAST_VERSION_2})
+  @ValueSource(strings = {VERSION_1, VERSION_2, LAST_VERSION_2, VERSION_3})
   void continuesWithItsOpenProposalsAndItsEarlierChoices(String commit) throws IOException {
     try (ReleasedCluster cluster = new ReleasedCluster(commit, directory)) {
       cluster.startNodes();
