@@ -95,6 +95,14 @@ public final class Replica {
     return submitToOutbox(outbox -> outbox.addEvidence(evidence));
   }
 
+  /**
+   * Asks the leaders for a block, even an empty one, so that the newest head becomes recent. An
+   * empty block follows another one after 5 s at the earliest. Leaders ignore an observer.
+   */
+  public void requestEmptyBlock() {
+    getLoop().runStep(getLoop().getShared().outbox::requestEmptyBlock);
+  }
+
   /** Starts a read barrier. {@code onResult} runs within 3 s. */
   public void startBarrier(Consumer<BarrierResult> onResult) {
     getLoop().runStep(() -> getLoop().getShared().barriers.startBarrier(deferResult(onResult)));

@@ -57,6 +57,7 @@ public final class Outbox {
   private @Nullable Accepted<Rejoin> rejoin;
   private @Nullable Accepted<Fence> fence;
   private @Nullable SubmissionRouter router;
+  private @Nullable Accepted<Inputs> emptyBlockRequest;
   private long otherInputsSentMs;
   private int otherInputsResendCount;
 
@@ -156,6 +157,15 @@ public final class Outbox {
     getRouter().submitToLeaders(-1, Inputs.ofFence(ownFence), List.of());
   }
 
+  public void requestEmptyBlock() {
+    if (router != null) {
+      if (emptyBlockRequest == null) {
+        emptyBlockRequest = new Accepted<>(Inputs.NONE, replica.getNowMs());
+      }
+      router.submitToLeaders(-1, Inputs.NONE, List.of());
+    }
+  }
+
   private <T> Accepted<T> accept(T item) {
     otherInputsResendCount = 0;
     return new Accepted<>(item, replica.getNowMs());
@@ -167,6 +177,7 @@ public final class Outbox {
         !body.evidence().isEmpty()
             || (block instanceof BlockOutcome outcome && !outcome.evidence().isEmpty());
     proposals.onCommitted(block.block());
+    emptyBlockRequest = null;
     if (!body.withdrawals().isEmpty()
         || block.block().hasPart(BodyPart.Withdrawals.class)
         || hasEvidence) {
@@ -300,7 +311,8 @@ public final class Outbox {
         proposals
             .streamOverdue(sentBeforeMs)
             .filter(signed -> !tip.containsProposal(signed))
-            .map(signed -> Inputs.ofProposals(List.of(signed))));
+            .map(signed -> Inputs.ofProposals(List.of(signed))),
+        streamOverdue(Stream.ofNullable(emptyBlockRequest).toList(), sentBeforeMs));
   }
 
   private static <T> Stream<T> streamOverdue(Collection<Accepted<T>> items, long sentBeforeMs) {

@@ -46,7 +46,7 @@ public final class ProposalPool {
   private static final int MAX_SELECTED_BYTES = Limits.MAX_BODY_BYTES / 2;
 
   /**
-   * A late proposal costs its member no quota, so the empty block that makes its refusal final
+   * A late proposal and a request for a recent head cost no quota, so the empty block for them
    * follows another empty block only after this time.
    */
   public static final long EMPTY_BLOCK_INTERVAL_MS = 5_000;
@@ -101,6 +101,8 @@ public final class ProposalPool {
   /** How many of {@link #staged} a started block has been offered. */
   private int offeredCount;
 
+  private boolean isEmptyBlockRequested;
+
   /** {@code onStaged} gets verified proposals as soon as they are selected for the next block. */
   public ProposalPool(
       EpochContext context,
@@ -122,6 +124,23 @@ public final class ProposalPool {
 
   void onCommitted(Block block) {
     window.onCommitted(block, context.getNowMs());
+    isEmptyBlockRequested = false;
+  }
+
+  public void requestEmptyBlock() {
+    isEmptyBlockRequested = true;
+    onWork.run();
+  }
+
+  /** Returns whether a node has asked for a child of {@code parent}, and the limit allows one. */
+  public boolean isEmptyBlockDue(LedgerState parent, long timestampMs) {
+    return isEmptyBlockRequested && allowsEmptyBlock(parent, timestampMs);
+  }
+
+  /** Returns whether the limit allows an empty child of {@code tip} by every honest clock. */
+  public boolean isEmptyBlockExpected(LedgerState tip) {
+    return context.replica.host().getWallTimeMs() - Tuning.MAX_CLOCK_SKEW_MS - tip.timestampMs()
+        >= EMPTY_BLOCK_INTERVAL_MS;
   }
 
   public boolean hasProposals() {
@@ -245,10 +264,10 @@ public final class ProposalPool {
   public Optional<BlockBuilder> startTrialBlock(LedgerState tip, List<SignedProposal> proposals) {
     long wallTimeMs = context.replica.host().getWallTimeMs();
     long timestampMs = wallTimeMs - Tuning.MAX_CLOCK_SKEW_MS;
-    boolean isEmptyBlockDue = timestampMs - tip.timestampMs() >= EMPTY_BLOCK_INTERVAL_MS;
+
     for (SignedProposal signed : proposals) {
       long deadlineMs = signed.proposal().deadlineMs();
-      if (!isEmptyBlockDue && deadlineMs < wallTimeMs + Tuning.MAX_CLOCK_SKEW_MS) {
+      if (!isEmptyBlockExpected(tip) && deadlineMs < wallTimeMs + Tuning.MAX_CLOCK_SKEW_MS) {
         return Optional.empty();
       }
       timestampMs = Math.min(timestampMs, deadlineMs);
@@ -342,6 +361,7 @@ public final class ProposalPool {
     Arrays.fill(receivedByteCounts, 0);
     lateBySender.clear();
     receivedByteCount = 0;
+    isEmptyBlockRequested = false;
   }
 
   /** This node verified its own submissions when it accepted them. */

@@ -206,6 +206,7 @@ public final class Proposer {
     boolean isRequired =
         parent.hasQueuedWork()
             || parent.hasDueExpiry(timestampMs)
+            || mempool.proposals.isEmptyBlockDue(parent, timestampMs)
             || isEmptyBlockDue(parentView, view);
     long batchDueMs = getBatchDueMs();
     long workDueMs =

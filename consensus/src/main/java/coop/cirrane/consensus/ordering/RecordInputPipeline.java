@@ -116,6 +116,9 @@ public final class RecordInputPipeline implements InputPipeline {
 
   private void addSubmission(int senderIndex, Inputs inputs) {
     if (mempool.isAccepting()) {
+      if (inputs.equals(Inputs.NONE)) {
+        mempool.proposals.requestEmptyBlock();
+      }
       mempool.addInputs(senderIndex, inputs.proposals(), inputs.withdrawals(), inputs.evidence());
       for (Fence fence : inputs.fences()) {
         mempool.fences.addFence(senderIndex, fence, (EngineState) tree.getTipState());
@@ -127,7 +130,7 @@ public final class RecordInputPipeline implements InputPipeline {
   @Override
   public boolean admitEscalation(int senderIndex, Message escalation) {
     if (!(escalation instanceof Message.InputEscalation(long _, Inputs input))
-        || input.countInputs() != 1) {
+        || input.countInputs() > 1) {
       return false;
     }
     if (input.records().isEmpty()) {
@@ -147,6 +150,9 @@ public final class RecordInputPipeline implements InputPipeline {
   @Override
   public boolean needsBlock(int senderIndex, Message escalation, LedgerState tip) {
     Inputs input = ((Message.InputEscalation) escalation).input();
+    if (input.equals(Inputs.NONE)) {
+      return mempool.proposals.isEmptyBlockExpected(tip);
+    }
     if (!input.records().stream()
         .allMatch(record -> assess(senderIndex, record, tip).isPresent())) {
       return false;

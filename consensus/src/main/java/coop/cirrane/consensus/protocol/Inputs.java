@@ -23,6 +23,10 @@ public record Inputs(
     List<Fence> fences,
     List<RangeRecord> records)
     implements Encodable {
+
+  /** Asks for a block, which may be empty, so that the newest head is recent. */
+  public static final Inputs NONE = ofProposals(List.of());
+
   public Inputs {
     proposals = List.copyOf(proposals);
     withdrawals = List.copyOf(withdrawals);
