@@ -1,6 +1,7 @@
 package coop.cirrane.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static coop.cirrane.core.receipt.VerificationException.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Throwables;
@@ -148,13 +149,39 @@ public final class CirraneClient implements AutoCloseable {
     return requests.execute(query, timeout, nextNodeOffset.getAndIncrement(), new Deliveries());
   }
 
-  /** Returns a receipt that holds all transitions since genesis, or fails with NOT_FOUND. */
+  /**
+   * Returns a receipt that holds all transitions since the genesis or the verifier's trusted epoch,
+   * or fails with NOT_FOUND. Its head is of the entry's epoch, or of a later trusted one.
+   */
   public CompletableFuture<VerifiedReceipt> getReceipt(Digest proposalId, Duration timeout) {
+    return requestReceipt(proposalId, false, timeout);
+  }
+
+  /**
+   * Like {@link #getReceipt}, against the node's latest head, and with the records of the ballots
+   * after the outcome. For rules versions 1 to 3, {@link #getLateBallots} returns those.
+   */
+  public CompletableFuture<VerifiedReceipt> getReceiptWithLateBallots(
+      Digest proposalId, Duration timeout) {
+    return requestReceipt(proposalId, true, timeout);
+  }
+
+  private CompletableFuture<VerifiedReceipt> requestReceipt(
+      Digest proposalId, boolean addsLateBallots, Duration timeout) {
+    long trustedEpoch = context.getVerifier().getTrustedEpochNumber();
     return get(
-        new RequestTarget("/v1/proposals/" + proposalId + "/receipt"),
+        new RequestTarget("/v1/proposals/" + proposalId + "/receipt")
+            .add("known_epoch", trustedEpoch == 0 ? null : trustedEpoch)
+            .add("late_ballots", addsLateBallots ? true : null),
         Receipt.class,
         timeout,
-        receipt -> answers.verifyReceipt(AnswerVerifier.checkSelfContained(receipt), proposalId));
+        receipt -> {
+          check(
+              receipt.getFirstEpoch() <= trustedEpoch,
+              "the receipt's transitions start after epoch %s",
+              trustedEpoch);
+          return answers.verifyReceipt(receipt, proposalId);
+        });
   }
 
   /**
@@ -177,25 +204,10 @@ public final class CirraneClient implements AutoCloseable {
               return getInclusionProof(receipt.entry(), head, timeout)
                   .thenApplyAsync(
                       path ->
-                          context
-                              .getVerifier()
-                              .verify(replaceHead(receipt, path, head, transitions)),
+                          context.getVerifier().verify(receipt.withHead(head, path, transitions)),
                       context.getVerifierThreads());
             },
             context.getVerifierThreads());
-  }
-
-  private static Receipt replaceHead(
-      Receipt receipt, List<Digest> path, Head head, List<EpochTransition> transitions) {
-    return new Receipt(
-        receipt.proposal(),
-        receipt.openingHeader(),
-        receipt.batchPath(),
-        receipt.ballots(),
-        receipt.entry(),
-        path,
-        head,
-        transitions);
   }
 
   /** Returns the newest head. It is never older than one that this context had verified. */

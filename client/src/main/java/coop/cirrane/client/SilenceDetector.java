@@ -5,10 +5,9 @@ package coop.cirrane.client;
  * round trips (RFC 6298), so an overloaded node that answers slowly is not taken for a paused one.
  */
 final class SilenceDetector {
-  static final long IDLE_INTERVAL_NS = 100_000_000L;
   static final long MIN_TIMEOUT_NS = 200_000_000L;
   static final long MAX_TIMEOUT_NS = 2_000_000_000L;
-  private static final long MAX_PING_INTERVAL_NS = 250_000_000L;
+  private static final long PING_INTERVAL_NS = 250_000_000L;
 
   private long lastReadNs;
   private long lastPingNs;
@@ -46,16 +45,9 @@ final class SilenceDetector {
     isPingOutstanding = false;
   }
 
-  /** Suffices for a node whose late acceptances and receipts show a stall. */
-  boolean isPeriodicPingDue(long nowNs) {
-    return !isPingOutstanding && nowNs - lastPingNs >= MAX_PING_INTERVAL_NS;
-  }
-
+  /** Between two pings, late acceptances and receipts show a stall. */
   boolean isPingDue(long nowNs) {
-    long sincePingNs = nowNs - lastPingNs;
-    return !isPingOutstanding
-        && sincePingNs >= IDLE_INTERVAL_NS
-        && (nowNs - lastReadNs >= IDLE_INTERVAL_NS || sincePingNs >= MAX_PING_INTERVAL_NS);
+    return !isPingOutstanding && nowNs - lastPingNs >= PING_INTERVAL_NS;
   }
 
   boolean isSilent(long nowNs) {

@@ -72,7 +72,7 @@ final class StandbyMonitor {
 
   /** Notes that {@code pending} was sent to {@code holder}, and to no other node. */
   void onSubmitted(StreamConnection holder, PendingProposal pending, long nowNs) {
-    if (connections.size() > 1 && holder.sendsNotices()) {
+    if (connections.size() > 1) {
       Unanswered unanswered = getUnanswered(holder);
       if (unanswered.proposals.isEmpty()) {
         unanswered.progressNs = nowNs;
@@ -130,7 +130,7 @@ final class StandbyMonitor {
     onAnswered(holder, pending, nowNs);
     if (pending.standby == null && pending.isHeldOnlyBy(holder)) {
       StreamConnection standby = findStandby(holder, nowNs);
-      if (standby != null && standby.sendsNotices()) {
+      if (standby != null) {
         pending.standby = standby;
         standby.enqueueWatch(pending.id);
       }

@@ -3,7 +3,6 @@ package coop.cirrane.client;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import coop.cirrane.core.api.ApiLimits;
-import coop.cirrane.core.api.BallotWindow;
 import coop.cirrane.core.api.StreamFrame;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
@@ -68,13 +67,12 @@ final class StreamConnection {
   private final Set<Digest> idsToWatch = new HashSet<>();
   private final Set<Digest> idsToUnsubscribe = new HashSet<>();
   private @Nullable Channel channel;
-  private BallotWindow ballotWindow;
+  private BundleVerifier bundleVerifier;
   private boolean isOpen;
   private boolean isSilent;
   private boolean isBehind;
   private boolean isReady;
   private boolean lacksUpgrade;
-  private boolean sendsNotices;
   private boolean hasUnflushedFrames;
   private long silentSinceNs;
   private long reportedLedgerSize;
@@ -87,11 +85,11 @@ final class StreamConnection {
     this.eventLoop = eventLoop;
     this.node = node;
     this.listener = listener;
-    ballotWindow = new BallotWindow(context.getVerifier());
+    bundleVerifier = new BundleVerifier(context);
   }
 
-  BallotWindow getBallotWindow() {
-    return ballotWindow;
+  BundleVerifier getBundleVerifier() {
+    return bundleVerifier;
   }
 
   URI getNode() {
@@ -117,11 +115,6 @@ final class StreamConnection {
 
   boolean isHealthy() {
     return isResponsive() && !isSuspect();
-  }
-
-  /** Returns whether the node reports acceptances, and the decisions of watched proposals. */
-  boolean sendsNotices() {
-    return sendsNotices;
   }
 
   /** Returns whether there is evidence against the node. A node that is untried has none. */
@@ -167,7 +160,7 @@ final class StreamConnection {
     WebSocketClientProtocolConfig config =
         WebSocketClientProtocolConfig.newBuilder()
             .webSocketUri(node.resolve(ClientContext.prefixTarget(node, ApiLimits.STREAM_PATH)))
-            .subprotocol(ApiLimits.STREAM_SUBPROTOCOLS)
+            .subprotocol(ApiLimits.STREAM_SUBPROTOCOL)
             .customHeaders(context.createHeaders())
             .maxFramePayloadLength(ApiLimits.MAX_RESPONSE_BYTES)
             .handshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MS)
@@ -215,10 +208,7 @@ final class StreamConnection {
       isSilent = true;
       isBehind = true; // Until a pong, since a node that resumes first sends old receipts.
       silentSinceNs = nowNs;
-    } else if (isOpen
-        && (sendsNotices
-            ? silenceDetector.isPeriodicPingDue(nowNs)
-            : silenceDetector.isPingDue(nowNs))) {
+    } else if (isOpen && silenceDetector.isPingDue(nowNs)) {
       silenceDetector.recordPing(nowNs);
       write(new StreamFrame.Ping());
     }
@@ -303,7 +293,7 @@ final class StreamConnection {
       return;
     }
     channel = null;
-    ballotWindow = new BallotWindow(context.getVerifier());
+    bundleVerifier = new BundleVerifier(context);
     isOpen = false;
     isSilent = false;
     reconnectTimeNs =
@@ -350,13 +340,6 @@ final class StreamConnection {
       } else { // A node starts each stream with a pong.
         silenceDetector.recordOpen();
         isOpen = true;
-        sendsNotices =
-            ApiLimits.SHARING_SUBPROTOCOL.equals(
-                handlerContext
-                    .pipeline()
-                    .get(WebSocketClientProtocolHandler.class)
-                    .handshaker()
-                    .actualSubprotocol());
         lacksUpgrade = false;
         failureCount = 0;
         listener.onOpened(StreamConnection.this);

@@ -2,11 +2,8 @@ package coop.cirrane.client;
 
 import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ApiLimits;
-import coop.cirrane.core.api.ReceiptPriority;
 import coop.cirrane.core.api.StreamFrame;
-import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.receipt.ReceiptBundle;
 import coop.cirrane.core.receipt.VerifiedReceipt;
 import io.netty.channel.EventLoop;
 import java.net.URI;
@@ -20,8 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
  * The streams of one client. It opens them on demand, watches their health, batches their writes
@@ -36,9 +31,6 @@ final class StreamPool implements StreamConnection.Listener {
 
   /** It stays so until its lag is below this, so that it is not used while it catches up. */
   private static final long CAUGHT_UP_LAG_NS = 150_000_000L;
-
-  /** A deferred bundle lets others pass for this long. */
-  static final long DEFERRAL_NS = 10_000_000_000L;
 
   private record LedgerSample(long timeNs, long verifiedSize) {}
 
@@ -193,23 +185,7 @@ final class StreamPool implements StreamConnection.Listener {
         decided.proposalIds().forEach(connection::cancelUnsubscribe);
         decided.proposalIds().forEach(id -> listener.onDecided(connection, id));
       }
-      case StreamFrame.Receipts receipts ->
-          startVerification(
-              connection,
-              receipts.bundleBytes(),
-              receipts.bundleBytes().length,
-              () ->
-                  context
-                      .getVerifier()
-                      .verify(
-                          completeBundle(
-                              ByteReader.decode(receipts.bundleBytes(), ReceiptBundle::read))));
-      case StreamFrame.SharedReceipts shared ->
-          startVerification(
-              connection,
-              shared.bundleBytes(),
-              shared.getByteCount(),
-              connection.getBallotWindow().applyFrame(shared, StreamPool::completeBundle));
+      case StreamFrame.Receipts receipts -> startVerification(connection, receipts.bundleBytes());
       default -> connection.close("it sent a client's frame");
     }
   }
@@ -234,29 +210,19 @@ final class StreamPool implements StreamConnection.Listener {
     }
   }
 
-  private static ReceiptBundle completeBundle(ReceiptBundle bundle) {
-    return TransitionFetch.completeAnswer(bundle, ReceiptBundle.class);
-  }
-
-  private void startVerification(
-      StreamConnection connection,
-      byte[] bundleBytes,
-      int byteCount,
-      Supplier<List<VerifiedReceipt>> verification) {
+  private void startVerification(StreamConnection connection, byte[] bundleBytes) {
+    int byteCount = bundleBytes.length;
     if (unverifiedByteCounts.getOrDefault(connection, 0) > ApiLimits.MAX_RESPONSE_BYTES) {
       connection.close("its receipts arrive faster than they are verified");
       return;
     }
     unverifiedByteCounts.merge(connection, byteCount, Integer::sum);
-    long deferralNs =
-        ReceiptPriority.isDeferred(ReceiptBundle.peekOpenTimeMs(bundleBytes)) ? DEFERRAL_NS : 0;
     StreamTransitions transitions =
         transitionsByNode.computeIfAbsent(
             connection.getNode(), node -> new StreamTransitions(context, eventLoop, node));
-    CompletableFuture.supplyAsync(
-            () -> TransitionFetch.verifyAnswer(verification, transitions::fetchRange),
-            context.getVerifierThreads(deferralNs))
-        .thenCompose(Function.identity())
+    connection
+        .getBundleVerifier()
+        .verifyBundle(bundleBytes, transitions)
         .whenCompleteAsync(
             (receipts, failure) -> {
               unverifiedByteCounts.merge(connection, -byteCount, Integer::sum);

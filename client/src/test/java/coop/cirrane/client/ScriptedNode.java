@@ -57,7 +57,7 @@ final class ScriptedNode implements AutoCloseable {
                             new HttpServerCodec(),
                             new HttpObjectAggregator(8_192),
                             new WebSocketServerProtocolHandler(
-                                ApiLimits.STREAM_PATH, ApiLimits.SHARING_SUBPROTOCOL),
+                                ApiLimits.STREAM_PATH, ApiLimits.STREAM_SUBPROTOCOL),
                             new FrameHandler());
                   }
                 })

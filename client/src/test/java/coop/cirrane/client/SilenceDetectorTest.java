@@ -22,8 +22,8 @@ class SilenceDetectorTest {
   @Test
   void reportsAFastNodeSoonAfterItFallsSilent() {
     exchangePing(1);
-    assertFalse(detector.isPingDue(nowNs + 99 * MS));
-    assertTrue(detector.isPingDue(nowNs + 100 * MS));
+    assertFalse(detector.isPingDue(nowNs + 248 * MS));
+    assertTrue(detector.isPingDue(nowNs + 249 * MS));
     detector.recordPing(nowNs + 100 * MS);
     assertFalse(detector.isSilent(nowNs + 300 * MS));
     assertTrue(detector.isSilent(nowNs + 301 * MS));

@@ -19,7 +19,7 @@ class VerifierThreadsTest {
     threads.withDeferral(0).execute(start::acquireUninterruptibly);
     for (long openTimeMs : new long[] {30_000, 6_000, 15_000, 300}) {
       threads
-          .withDeferral(ReceiptPriority.isDeferred(openTimeMs) ? StreamPool.DEFERRAL_NS : 0)
+          .withDeferral(ReceiptPriority.isDeferred(openTimeMs) ? BundleVerifier.DEFERRAL_NS : 0)
           .execute(
               () -> {
                 order.add(openTimeMs);

@@ -15,6 +15,7 @@ import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.receipt.LateBallot;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.VerificationException;
+import coop.cirrane.core.receipt.VerifiedLegacyReceipt;
 import coop.cirrane.core.receipt.VerifiedReceipt;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -71,8 +72,18 @@ public final class ReceiptCommand implements Callable<Integer> {
               });
       List<LateBallot> lateBallots = List.of();
       if (savesLateBallots) {
-        lateBallots = session.call((client, timeout) -> client.getLateBallots(proposalId, timeout));
+        if (receipt instanceof VerifiedLegacyReceipt) {
+          lateBallots =
+              session.call((client, timeout) -> client.getLateBallots(proposalId, timeout));
+        }
         // The transitions of a newer receipt reach the epoch of every late ballot.
+        receipt =
+            session.call(
+                (client, timeout) -> client.getReceiptWithLateBallots(proposalId, timeout));
+      } else if (outputFile != null
+          && head == null
+          && receipt.head().header().epoch() > receipt.entry().epoch()) {
+        // A stream proves against the latest head, so its receipt holds every later transition.
         receipt = session.call((client, timeout) -> client.getReceipt(proposalId, timeout));
       }
       if (head != null) {

@@ -13,14 +13,14 @@ import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
-import coop.cirrane.core.receipt.VerifiedOutcome;
+import coop.cirrane.core.receipt.VerifiedReceipt;
 
 /** States what a verified receipt proves. verifier-js prints the same fields. */
 final class ReceiptFormat {
   private ReceiptFormat() {}
 
   /** With several changes, {@code type}, {@code key} and {@code value} are null. */
-  static ObjectNode describeDecision(Genesis genesis, VerifiedOutcome receipt) {
+  static ObjectNode describeDecision(Genesis genesis, VerifiedReceipt receipt) {
     Proposal proposal = receipt.proposal().proposal();
     boolean isSingle = proposal.changeCount() == 1;
     ObjectNode result =
@@ -62,7 +62,7 @@ final class ReceiptFormat {
   }
 
   /** Returns the ballot of each node. {@code allChoices} holds the late ones too. */
-  static ArrayNode listVotes(VerifiedOutcome receipt, ChoiceVector allChoices) {
+  static ArrayNode listVotes(VerifiedReceipt receipt, ChoiceVector allChoices) {
     ArrayNode rows = Output.createArray();
     for (NodeInfo node : receipt.snapshot().nodes()) {
       Choice choice = receipt.choicesByNode().get(rows.size());

@@ -19,6 +19,7 @@ import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.receipt.ConsistencyProof;
 import coop.cirrane.core.receipt.EpochChain;
+import coop.cirrane.core.receipt.RangeReceipt;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.core.receipt.VerificationException;
@@ -108,10 +109,16 @@ public final class ExtractCommand {
                                   + " holds no outcome of proposal "
                                   + proposalId));
           Receipt receipt = archive.createReceipt(ledgerIndex, chain.head(), 0);
+          if (receipt instanceof RangeReceipt && !omitsLateBallots) {
+            receipt = archive.getProofs().createReceipt(ledgerIndex, chain.head(), 0, true);
+          }
           VerifiedReceipt verified = verifier.verify(receipt);
           ReceiptFile file =
               ReceiptFile.create(
-                  receipt, omitsLateBallots ? List.of() : archive.readLateBallots(ledgerIndex));
+                  receipt,
+                  omitsLateBallots || receipt instanceof RangeReceipt
+                      ? List.of()
+                      : archive.readLateBallots(ledgerIndex));
           verifier.verifyLateBallots(verified, file.lateBallots());
           Json.writeFile(source.outputFile, file.toJson());
           return Json.MAPPER.valueToTree(verified.toSummary());

@@ -37,18 +37,7 @@ public final class ApiLimits {
   public static final String STREAM_PATH = "/v1/stream";
 
   /** The WebSocket subprotocol, which names the version of {@link StreamFrame}. */
-  public static final String STREAM_SUBPROTOCOL = "cirrane.v1";
-
-  /** Adds {@link StreamFrame.SharedReceipts}, and the frames of acceptances and watches. */
-  public static final String SHARING_SUBPROTOCOL = "cirrane.v2";
-
-  public static final String STREAM_SUBPROTOCOLS = SHARING_SUBPROTOCOL + "," + STREAM_SUBPROTOCOL;
-
-  /** The pairs of batch and epoch to which the receipts of one frame belong. */
-  public static final int MAX_GROUPS_PER_FRAME = 16;
-
-  /** The shared blocks that a client holds for one stream, by their cost. */
-  public static final int MAX_SHARED_BALLOT_BYTES = 32 << 20;
+  public static final String STREAM_SUBPROTOCOL = "cirrane.v3";
 
   private ApiLimits() {}
 }

@@ -1,8 +1,8 @@
 package coop.cirrane.core.api;
 
 import coop.cirrane.core.block.EpochTransition;
+import coop.cirrane.core.receipt.Bundle;
 import coop.cirrane.core.receipt.Receipt;
-import coop.cirrane.core.receipt.ReceiptBundle;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -50,8 +50,7 @@ public final class TransitionPages {
   public static Object editTransitions(Object response, UnaryOperator<List<EpochTransition>> edit) {
     return switch (response) {
       case Receipt receipt -> receipt.withTransitions(edit.apply(receipt.transitions()));
-      case ReceiptBundle(var transitions, var head, var groups) ->
-          new ReceiptBundle(edit.apply(transitions), head, groups);
+      case Bundle bundle -> bundle.withTransitions(edit.apply(bundle.transitions()));
       case HeadResponse(var size, var root, var epoch, var head, var transitions) ->
           new HeadResponse(size, root, epoch, head, edit.apply(transitions));
       case EpochResponse(var quorum, var weight, var snapshot, var transitions) ->

@@ -139,21 +139,6 @@ public final class Block implements Encodable {
     return new Block(header, bodyBytes, null);
   }
 
-  /** Like {@link BlockBody#stripProposals}, but the decoded body tells how much to skip. */
-  public byte[] encodeBodyWithoutProposals() {
-    List<SignedProposal> proposals = getBody().proposals();
-    ByteReader reader = new ByteReader(bodyBytes);
-    BlockBody.skipToProposals(reader);
-    int countOffset = reader.getOffset() - ByteWriter.getCountLength(proposals.size());
-    int endOffset =
-        reader.getOffset() + proposals.stream().mapToInt(SignedProposal::byteCount).sum();
-    return new ByteWriter(countOffset + 1 + bodyBytes.length - endOffset)
-        .writeFixed(bodyBytes, 0, countOffset)
-        .writeCount(0)
-        .writeFixed(bodyBytes, endOffset, bodyBytes.length - endOffset)
-        .toBytes();
-  }
-
   public int getBodyByteCount() {
     return bodyBytes.length;
   }

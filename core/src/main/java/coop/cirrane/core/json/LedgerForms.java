@@ -30,6 +30,7 @@ import coop.cirrane.core.receipt.ConflictProof;
 import coop.cirrane.core.receipt.ConsistencyProof;
 import coop.cirrane.core.receipt.EpochChain;
 import coop.cirrane.core.receipt.EvidenceProof;
+import coop.cirrane.core.receipt.LegacyReceipt;
 import coop.cirrane.core.receipt.RangeReceipt;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.values.ValueProof;
@@ -49,6 +50,7 @@ final class LedgerForms {
       ImmutableSet.of(
           ProofTree.class,
           Receipt.class,
+          LegacyReceipt.class,
           RangeReceipt.class,
           ConflictProof.class,
           EvidenceProof.class,
@@ -151,6 +153,12 @@ final class LedgerForms {
     addObjectForm(module, Entry.class, "entry", ReceiptForms::writeEntry, ReceiptForms::readEntry);
     addObjectForm(
         module, Receipt.class, "receipt", ReceiptForms::writeReceipt, ReceiptForms::readReceipt);
+    addObjectForm(
+        module,
+        LegacyReceipt.class,
+        "receipt",
+        ReceiptForms::writeLegacyReceipt,
+        ReceiptForms::readLegacyReceipt);
     addObjectForm(
         module,
         EvidenceProof.class,

@@ -7,6 +7,8 @@ import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.evidence.OffenseKind;
 import coop.cirrane.core.receipt.EpochChain;
 import coop.cirrane.core.receipt.EvidenceProof;
+import coop.cirrane.core.receipt.LegacyReceipt;
+import coop.cirrane.core.receipt.RangeReceipt;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.ReceiptBundle;
 import java.util.List;
@@ -126,6 +128,13 @@ final class ReceiptForms {
   }
 
   static void writeReceipt(FieldWriter out, Receipt receipt) {
+    switch (receipt) {
+      case LegacyReceipt legacy -> writeLegacyReceipt(out, legacy);
+      case RangeReceipt range -> RangeProofForms.writeReceipt(out, range);
+    }
+  }
+
+  static void writeLegacyReceipt(FieldWriter out, LegacyReceipt receipt) {
     out.putVersion()
         .putObject("proposal", receipt.proposal(), ProposalForms::writeSignedProposal)
         .putObject("entry", receipt.entry(), ReceiptForms::writeEntry)
@@ -137,9 +146,14 @@ final class ReceiptForms {
         .putObjects("transitions", receipt.transitions(), EpochForms::writeTransition);
   }
 
+  /** A receipt of rules version 4 is one with {@code records}. */
   static Receipt readReceipt(FieldReader in) {
+    return in.has("records") ? RangeProofForms.readReceipt(in) : readLegacyReceipt(in);
+  }
+
+  static LegacyReceipt readLegacyReceipt(FieldReader in) {
     in.checkVersion();
-    return new Receipt(
+    return new LegacyReceipt(
         in.getObject("proposal", ProposalForms::readSignedProposal),
         in.getObject("opening_header", VoteForms::readHeader),
         in.getDigests("batch_path"),

@@ -37,6 +37,13 @@ public final class BundleReader {
     return ByteReader.decode(encoding, this::readBundle);
   }
 
+  /** Also accepts a {@link ReceiptBundle}, which shares nothing with other bundles. */
+  public Bundle readAnyBundle(byte[] encoding) {
+    return encoding.length > 0 && encoding[0] == ReceiptBundle.FORMAT_VERSION
+        ? ByteReader.decode(encoding, ReceiptBundle::read)
+        : readBundle(encoding);
+  }
+
   private RangeBundle readBundle(ByteReader reader) {
     int version = reader.readByte();
     checkArgument(

@@ -2,9 +2,9 @@ package coop.cirrane.core.receipt;
 
 import com.google.common.primitives.Longs;
 import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteWriter;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
@@ -14,11 +14,12 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 
 /**
  * Encodes the receipts of one connection, so that it sends each record, header and snapshot once
- * while receipts use it. Every bundle must reach one {@link BundleReader}, in order, and after an
- * exception the connection must end. It omits late records. Not thread-safe.
+ * while receipts use it. Every bundle must reach one {@link BundleReader}, in order. It omits late
+ * records. Not thread-safe.
  */
 public final class BundleWriter {
   /** A bundle ends with the receipt that takes its encoding or its new values past this size. */
@@ -32,10 +33,13 @@ public final class BundleWriter {
 
   private final ChainSource source;
   private final ProofAssembler assembler;
-  private final SentValues values;
-  private final long firstKnownEpoch;
+  private final UnaryOperator<List<EpochTransition>> editTransitions;
   private final BitSet recordIndexes = new BitSet();
-  private long knownEpoch;
+  private SentValues values;
+  private long firstKnownEpoch = Long.MAX_VALUE;
+
+  /** The highest epoch of a head that the reader has got. */
+  private long sentEpoch;
 
   /** The receipts of one batch in the present bundle. */
   private static final class Group {
@@ -59,49 +63,55 @@ public final class BundleWriter {
     }
   }
 
-  /** {@code knownEpoch} is one that the reader's verifier knows. */
-  public BundleWriter(ChainSource source, long knownEpoch) {
+  /** {@code editTransitions} can omit the transitions that the reader gets in another way. */
+  public BundleWriter(ChainSource source, UnaryOperator<List<EpochTransition>> editTransitions) {
     this.source = source;
+    this.editTransitions = editTransitions;
     assembler = new ProofAssembler(source);
-    values = new SentValues(source);
-    firstKnownEpoch = knownEpoch;
-    this.knownEpoch = knownEpoch;
+    values = new SentValues(source, 0);
   }
 
   /**
-   * Returns as few bundles as the limits allow.
+   * Takes at least one of {@code selections}, and as many as the limits allow. After an exception,
+   * the next bundle replaces all of the reader's values.
    *
    * @param head holds all entries, and is of no earlier epoch than the previous one
+   * @param knownEpoch the highest epoch that the reader has reported as verified
    */
-  public List<byte[]> writeBundles(Head head, List<RecordSelection> selections) {
-    List<byte[]> bundles = new ArrayList<>();
-    for (Iterator<RecordSelection> rest = selections.iterator(); rest.hasNext(); ) {
-      bundles.add(writeBundle(head, rest));
+  public byte[] writeBundle(Head head, long knownEpoch, Iterator<RecordSelection> selections) {
+    long startEpoch = Math.min(Math.max(knownEpoch, sentEpoch), head.header().epoch());
+    int heldCount = values.countHeldValues();
+    firstKnownEpoch = Math.min(firstKnownEpoch, startEpoch);
+    try {
+      byte[] bundle = encodeBundle(head, startEpoch, selections);
+      sentEpoch = head.header().epoch();
+      return bundle;
+    } catch (RuntimeException e) {
+      values = new SentValues(source, heldCount);
+      throw e;
     }
-    return bundles;
   }
 
-  private byte[] writeBundle(Head head, Iterator<RecordSelection> selections) {
+  private byte[] encodeBundle(Head head, long knownEpoch, Iterator<RecordSelection> selections) {
     BlockHeader header = head.header();
     ByteWriter writer = new ByteWriter();
     writer
         .writeByte(RangeBundle.FORMAT_VERSION)
-        .writeList(assembler.listTransitions(knownEpoch, head))
+        .writeList(editTransitions.apply(assembler.listTransitions(knownEpoch, head)))
         .write(head);
     // The verifier passes through the epochs of the transitions, however many they are.
     long firstUnpinnedEpoch =
         Math.min(knownEpoch, Math.max(firstKnownEpoch, header.epoch() - REMEMBERED_EPOCH_COUNT));
-    knownEpoch = header.epoch();
     values.startBundle(header.timestampMs());
 
     SortedMap<Long, Group> groups = new TreeMap<>();
     SortedSet<Long> entryIndexes = new TreeSet<>();
     SortedSet<Long> epochNumbers = new TreeSet<>();
     long itemBytes = 0;
-    while (selections.hasNext()
-        && itemBytes + values.getNewSize() < TARGET_BUNDLE_SIZE
+    while (itemBytes + values.getNewSize() < TARGET_BUNDLE_SIZE
         && entryIndexes.size() < ReceiptBundle.MAX_RECEIPT_COUNT
-        && epochNumbers.headSet(firstUnpinnedEpoch).size() < MAX_PINNED_COUNT) {
+        && epochNumbers.headSet(firstUnpinnedEpoch).size() < MAX_PINNED_COUNT
+        && selections.hasNext()) {
       RecordSelection selection = selections.next();
       Group group =
           groups.computeIfAbsent(selection.opening.height(), _ -> new Group(selection.opening));

@@ -2,6 +2,7 @@ package coop.cirrane.core.receipt;
 
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.EpochTransition;
+import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -12,7 +13,7 @@ import java.util.Optional;
  * Receipts of rules version 4 against one head, as {@link BundleReader} returns them. It refers to
  * the records and headers of earlier bundles, and can be verified on any thread.
  */
-public final class RangeBundle {
+public final class RangeBundle implements Bundle {
   static final int FORMAT_VERSION = 2;
 
   final ProofBase base;
@@ -58,11 +59,23 @@ public final class RangeBundle {
     this.inclusionHashes = inclusionHashes;
   }
 
-  /**
-   * Returns the transitions since the connection's previous bundle. A caller that verifies bundles
-   * out of order first passes them, in order, to {@link ReceiptVerifier#verifyTransitions}.
-   */
+  @Override
+  public Head head() {
+    return base.head();
+  }
+
+  @Override
   public List<EpochTransition> transitions() {
     return base.transitions();
+  }
+
+  @Override
+  public RangeBundle withTransitions(List<EpochTransition> replacement) {
+    return new RangeBundle(base.withTransitions(replacement), newRecords, groups, inclusionHashes);
+  }
+
+  @Override
+  public long getOpenTimeMs() {
+    return head().header().timestampMs() - groups.getLast().opening().header().timestampMs();
   }
 }

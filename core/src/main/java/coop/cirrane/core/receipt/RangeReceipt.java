@@ -2,6 +2,8 @@ package coop.cirrane.core.receipt;
 
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.EpochTransition;
+import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.evidence.EpochRecord;
@@ -10,8 +12,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The proof of one proposal's outcome from rules version 4 on. {@link ReceiptVerifier} checks it
- * offline.
+ * A receipt from rules version 4 on.
  *
  * @param column the counted choice of each node index of the entry's {@code weight_epoch}
  * @param anchors the links from {@code openingHeader} up to the highest anchor of a record
@@ -28,7 +29,8 @@ public record RangeReceipt(
     List<EpochRecord> records,
     List<EpochRecord> lateRecords,
     List<Digest> inclusionPath,
-    ProofBase base) {
+    ProofBase base)
+    implements Receipt {
   /** No connection holds more headers; see {@link SharedTable}. */
   public static final int MAX_ANCHOR_COUNT = 1 << 19;
 
@@ -52,6 +54,44 @@ public record RangeReceipt(
         lateRecords,
         inclusionPath,
         replacement);
+  }
+
+  @Override
+  public Head head() {
+    return base.head();
+  }
+
+  @Override
+  public List<EpochTransition> transitions() {
+    return base.transitions();
+  }
+
+  @Override
+  public RangeReceipt withTransitions(List<EpochTransition> replacement) {
+    return withBase(base.withTransitions(replacement));
+  }
+
+  /** Omits the late records of the epochs after {@code otherHead}, which {@code chain} lacks. */
+  @Override
+  public RangeReceipt withHead(Head otherHead, List<Digest> path, List<EpochTransition> chain) {
+    List<EpochRecord> reachedRecords =
+        lateRecords.stream().filter(late -> late.epoch() <= otherHead.header().epoch()).toList();
+    long lastHeight =
+        Stream.concat(records.stream(), reachedRecords.stream())
+            .mapToLong(signed -> signed.record().anchor().height())
+            .max()
+            .orElse(0);
+    return new RangeReceipt(
+        proposal,
+        entry,
+        openingHeader,
+        batchPath,
+        column,
+        anchors.stream().takeWhile(link -> link.header().height() <= lastHeight).toList(),
+        records,
+        reachedRecords,
+        path,
+        new ProofBase(otherHead, chain, List.of()));
   }
 
   RangeBundle toBundle() {

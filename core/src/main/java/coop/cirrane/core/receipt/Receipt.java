@@ -1,6 +1,5 @@
 package coop.cirrane.core.receipt;
 
-import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
@@ -10,37 +9,39 @@ import coop.cirrane.core.proposal.SignedProposal;
 import java.util.List;
 
 /**
- * The proof of one proposal's outcome. {@link ReceiptVerifier} checks it offline.
- *
- * @param batchPath the path from the proposal ID to the batch root in {@code openingHeader}
- * @param ballots the sheets and leaves that contribute a counted ballot, in chain order
- * @param inclusionPath the path from {@code entry} to the ledger root in {@code head}
- * @param transitions consecutive epoch changes that end in the epoch of {@code head}
+ * The proof of one proposal's outcome, in the form of its entry's rules version. {@link
+ * ReceiptVerifier} checks it offline.
  */
-public record Receipt(
-    SignedProposal proposal,
-    BlockHeader openingHeader,
-    List<Digest> batchPath,
-    List<BallotProof> ballots,
-    Entry entry,
-    List<Digest> inclusionPath,
-    Head head,
-    List<EpochTransition> transitions) {
-  public Receipt {
-    batchPath = List.copyOf(batchPath);
-    ballots = List.copyOf(ballots);
-    inclusionPath = List.copyOf(inclusionPath);
-    transitions = List.copyOf(transitions);
-  }
+public sealed interface Receipt permits LegacyReceipt, RangeReceipt {
+  SignedProposal proposal();
 
-  public ReceiptBundle toBundle() {
-    var item = new ReceiptBundle.Item(proposal, batchPath, entry, inclusionPath);
-    return new ReceiptBundle(
-        transitions, head, List.of(new ReceiptBundle.Group(openingHeader, ballots, List.of(item))));
-  }
+  Entry entry();
 
-  public Receipt withTransitions(List<EpochTransition> replacement) {
-    return new Receipt(
-        proposal, openingHeader, batchPath, ballots, entry, inclusionPath, head, replacement);
+  BlockHeader openingHeader();
+
+  /** Returns the path from the proposal ID to the batch root in {@link #openingHeader}. */
+  List<Digest> batchPath();
+
+  /** Returns the path from {@link #entry} to the ledger root in {@link #head}. */
+  List<Digest> inclusionPath();
+
+  Head head();
+
+  /** Returns consecutive epoch changes that end in the epoch of {@link #head}. */
+  List<EpochTransition> transitions();
+
+  Receipt withTransitions(List<EpochTransition> replacement);
+
+  /**
+   * Returns the receipt against another head.
+   *
+   * @param path from the entry to the ledger root in {@code otherHead}
+   * @param chain the transitions to {@code otherHead}, from the opening header's epoch or earlier
+   */
+  Receipt withHead(Head otherHead, List<Digest> path, List<EpochTransition> chain);
+
+  /** Returns the epoch in which the transitions start, which a verifier must know. */
+  default long getFirstEpoch() {
+    return head().header().epoch() - transitions().size();
   }
 }

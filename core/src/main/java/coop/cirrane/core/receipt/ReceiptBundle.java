@@ -16,9 +16,9 @@ import coop.cirrane.core.merkle.MerkleProofs;
 import coop.cirrane.core.proposal.SignedProposal;
 import java.util.List;
 
-/** Many receipts against one head, in a binary form that holds their shared parts once. */
+/** Receipts of rules versions 1 to 3, in a binary form that holds their shared parts once. */
 public record ReceiptBundle(List<EpochTransition> transitions, Head head, List<Group> groups)
-    implements Encodable {
+    implements Bundle, Encodable {
   public static final int FORMAT_VERSION = 1;
   public static final int MAX_RECEIPT_COUNT = 16_384;
   public static final int MAX_TRANSITION_COUNT = 1 << 20;
@@ -53,21 +53,14 @@ public record ReceiptBundle(List<EpochTransition> transitions, Head head, List<G
     groups.forEach(writer::write);
   }
 
-  /**
-   * Returns the unverified time from the first group's opening to the head, or 0 if the encoding is
-   * malformed.
-   */
-  public static long peekOpenTimeMs(byte[] encoding) {
-    ByteReader reader = new ByteReader(encoding);
-    try {
-      reader.skipFixed(1);
-      var _ = reader.readList(MAX_TRANSITION_COUNT, EpochTransition::read);
-      long headTimeMs = Head.read(reader).header().timestampMs();
-      var _ = reader.readCount(MAX_RECEIPT_COUNT);
-      return headTimeMs - BlockHeader.read(reader).timestampMs();
-    } catch (IllegalArgumentException e) {
-      return 0;
-    }
+  @Override
+  public ReceiptBundle withTransitions(List<EpochTransition> replacement) {
+    return new ReceiptBundle(replacement, head, groups);
+  }
+
+  @Override
+  public long getOpenTimeMs() {
+    return head.header().timestampMs() - groups.getLast().openingHeader().timestampMs();
   }
 
   /** Writes what precedes the groups. */

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static coop.cirrane.core.receipt.VerificationException.check;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.core.ballot.BallotProof;
@@ -29,6 +28,7 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.crypto.SignatureScheme;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -48,8 +48,6 @@ public final class ReceiptVerifier {
   private final EpochChainVerifier epochChain;
   private final BallotSignatureCache ballotSignatures;
   private final RangeVerifier rangeVerifier;
-  private final Map<Digest, SharedBallots> sharedBallots =
-      CacheBuilder.newBuilder().weakValues().<Digest, SharedBallots>build().asMap();
 
   /** Trusts {@code genesis}, including its proofs of possession. */
   public ReceiptVerifier(SignatureScheme scheme, Genesis genesis) {
@@ -144,7 +142,10 @@ public final class ReceiptVerifier {
         receipt.entry().content() instanceof Entry.Decision,
         "entry %s is not a decision",
         receipt.entry().index());
-    return verify(receipt.toBundle()).getFirst();
+    return switch (receipt) {
+      case LegacyReceipt legacy -> verifyLegacyBundle(legacy.toBundle()).getFirst();
+      case RangeReceipt range -> verify(range);
+    };
   }
 
   @CanIgnoreReturnValue
@@ -156,6 +157,15 @@ public final class ReceiptVerifier {
   @CanIgnoreReturnValue
   public List<VerifiedRangeReceipt> verify(RangeBundle bundle) {
     return rangeVerifier.verifyBundle(bundle);
+  }
+
+  /** Like {@link #verify(RangeBundle)}, for a bundle of any rules version. */
+  @CanIgnoreReturnValue
+  public List<VerifiedReceipt> verify(Bundle bundle) {
+    return switch (bundle) {
+      case ReceiptBundle legacy -> verifyLegacyBundle(legacy);
+      case RangeBundle range -> Collections.unmodifiableList(verify(range));
+    };
   }
 
   /** Checks an offense entry or a conflict entry, with the signatures behind it. */
@@ -170,6 +180,12 @@ public final class ReceiptVerifier {
    */
   @CanIgnoreReturnValue
   public ChoiceVector verifyLateBallots(VerifiedReceipt verified, List<LateBallot> lateBallots) {
+    if (verified instanceof VerifiedRangeReceipt range) {
+      check(
+          lateBallots.isEmpty(),
+          "a receipt of rules version 4 holds its late ballots as late_records");
+      return range.allChoicesByNode();
+    }
     if (lateBallots.isEmpty()) {
       return verified.choicesByNode();
     }
@@ -202,28 +218,7 @@ public final class ReceiptVerifier {
         number -> requireNonNull(epochs.get(number)));
   }
 
-  /** Returns the receipts in the order of the bundle. One invalid receipt refuses all of them. */
-  @CanIgnoreReturnValue
-  public List<VerifiedReceipt> verify(ReceiptBundle bundle) {
-    return verify(bundle, List.of());
-  }
-
-  /**
-   * Decodes a block body for {@link #verify(ReceiptBundle, List)}. Equal bodies share one result
-   * while it is in use.
-   */
-  public SharedBallots decodeSharedBallots(byte[] bodyBytes) {
-    return sharedBallots.computeIfAbsent(Digest.hash(bodyBytes), _ -> new SharedBallots(bodyBytes));
-  }
-
-  /**
-   * Like {@link #verify(ReceiptBundle)}.
-   *
-   * @param blocksByGroup for each of the first groups, the blocks that hold its ballots, in chain
-   *     order; empty if the group holds them itself
-   */
-  public List<VerifiedReceipt> verify(
-      ReceiptBundle bundle, List<List<SharedBallots>> blocksByGroup) {
+  private List<VerifiedReceipt> verifyLegacyBundle(ReceiptBundle bundle) {
     Set<Long> entryEpochNumbers = new HashSet<>();
     bundle.groups().forEach(group -> entryEpochNumbers.add(group.getEpochNumber()));
     Map<Long, Epoch> entryEpochs = new HashMap<>();
@@ -239,12 +234,8 @@ public final class ReceiptVerifier {
     Runnable awaitHeadCheck = epochChain.startHeadCheck(headEpoch, bundle.head());
 
     List<VerifiedReceipt> receipts = new ArrayList<>();
-    for (int index = 0; index < bundle.groups().size(); index++) {
-      ReceiptBundle.Group group = bundle.groups().get(index);
+    for (ReceiptBundle.Group group : bundle.groups()) {
       Epoch epoch = entryEpochs.computeIfAbsent(group.getEpochNumber(), epochChain::getEpoch);
-      if (index < blocksByGroup.size() && !blocksByGroup.get(index).isEmpty()) {
-        group = SharedBallots.addCountedBallots(group, blocksByGroup.get(index), epoch.snapshot());
-      }
       verifyGroup(bundle, group, epoch, receipts);
     }
     check(
@@ -302,7 +293,8 @@ public final class ReceiptVerifier {
           item.entry().index());
       countedRecords.or(column.countedRecords());
       receipts.add(
-          new VerifiedReceipt(bundle, group, item, column, snapshot, checkOutcome(item, epoch)));
+          new VerifiedLegacyReceipt(
+              bundle, group, item, column, snapshot, checkOutcome(item, epoch)));
     }
     check(
         countedRecords.cardinality() == group.ballots().size(),

@@ -54,8 +54,15 @@ final class SentValues {
   private long newSize;
   private int droppedCount;
 
-  SentValues(ChainSource source) {
+  /** The first bundle drops the {@code heldCount} values that the reader has from earlier ones. */
+  SentValues(ChainSource source, int heldCount) {
     this.source = source;
+    droppedCount = heldCount;
+  }
+
+  /** Returns the size of the reader's table after the last finished bundle. */
+  int countHeldValues() {
+    return (int) (firstNewId - firstId) + droppedCount;
   }
 
   /** Drops the oldest values, before a bundle with a head of {@code timeMs} adds any. */
@@ -68,7 +75,7 @@ final class SentValues {
       retainedSize -= oldest.size;
       firstId = oldest.endId;
     }
-    droppedCount = (int) (firstId - previousFirstId);
+    droppedCount += (int) (firstId - previousFirstId);
     if (droppedCount > 0) {
       headerIdsByHeight.values().removeIf(id -> id < firstId);
       snapshotIdsByEpoch.values().removeIf(id -> id < firstId);
@@ -84,6 +91,7 @@ final class SentValues {
     }
     retainedSize += newSize;
     newSize = 0;
+    droppedCount = 0;
     firstNewId = nextId;
     newValues = new ByteWriter();
   }

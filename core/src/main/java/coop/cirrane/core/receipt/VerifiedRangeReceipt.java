@@ -3,7 +3,6 @@ package coop.cirrane.core.receipt;
 import com.google.common.collect.Lists;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.BlockHeader;
-import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Snapshot;
@@ -14,7 +13,7 @@ import java.util.List;
 import java.util.Set;
 
 /** An authentic outcome from rules version 4 on, as {@link ReceiptVerifier} returns it. */
-public final class VerifiedRangeReceipt implements VerifiedOutcome {
+public final class VerifiedRangeReceipt implements VerifiedReceipt {
   /** What the receipts of one group of a bundle share. */
   record Context(
       ProofBase base,
@@ -80,13 +79,8 @@ public final class VerifiedRangeReceipt implements VerifiedOutcome {
     return allChoices;
   }
 
-  /**
-   * Returns the stand-alone receipt.
-   *
-   * @param transitions from an epoch that its reader knows to the head's. They must cover each
-   *     epoch of the receipt whose snapshot the bundle did not hold.
-   */
-  public RangeReceipt toReceipt(List<EpochTransition> transitions) {
+  @Override
+  public RangeReceipt toReceipt() {
     Set<Long> epochNumbers = new HashSet<>();
     RangeVerifier.addEpochNumbers(item, epochNumbers);
     return new RangeReceipt(
@@ -103,7 +97,7 @@ public final class VerifiedRangeReceipt implements VerifiedOutcome {
         context.ledger.getPath(item.entry().index()),
         new ProofBase(
             head(),
-            transitions,
+            context.base.transitions(),
             context.base.snapshots().stream()
                 .filter(pinned -> epochNumbers.contains(pinned.snapshot().epoch()))
                 .toList()));

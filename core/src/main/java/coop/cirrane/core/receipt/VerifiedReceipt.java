@@ -1,78 +1,71 @@
 package coop.cirrane.core.receipt;
 
-import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.SignedProposal;
 
-/** An authentic outcome of rules versions 1 to 3, as {@link ReceiptVerifier} returns it. */
-public final class VerifiedReceipt implements VerifiedOutcome {
-  private final ReceiptBundle bundle;
-  private final ReceiptBundle.Group group;
-  private final ReceiptBundle.Item item;
-  private final BallotColumn column;
-  private final Snapshot snapshot;
-  private final long requiredWeight;
+/** What a verified receipt of any rules version proves. */
+public sealed interface VerifiedReceipt permits VerifiedLegacyReceipt, VerifiedRangeReceipt {
+  SignedProposal proposal();
 
-  VerifiedReceipt(
-      ReceiptBundle bundle,
-      ReceiptBundle.Group group,
-      ReceiptBundle.Item item,
-      BallotColumn column,
-      Snapshot snapshot,
-      long requiredWeight) {
-    this.bundle = bundle;
-    this.group = group;
-    this.item = item;
-    this.column = column;
-    this.snapshot = snapshot;
-    this.requiredWeight = requiredWeight;
-  }
+  Entry entry();
 
-  @Override
-  public SignedProposal proposal() {
-    return item.proposal();
-  }
+  Head head();
 
-  @Override
-  public Entry entry() {
-    return item.entry();
-  }
+  /** Returns the snapshot under which the ballots were counted. */
+  Snapshot snapshot();
 
-  @Override
-  public Head head() {
-    return bundle.head();
-  }
+  /** Returns the counted choice of each node index of {@link #snapshot}. */
+  ChoiceVector choicesByNode();
 
-  @Override
-  public Snapshot snapshot() {
-    return snapshot;
-  }
-
-  @Override
-  public ChoiceVector choicesByNode() {
-    return column.choicesByNode();
-  }
-
-  @Override
-  public long requiredWeight() {
-    return requiredWeight;
-  }
+  long requiredWeight();
 
   /** Returns the stand-alone receipt. It holds the transitions that its bundle held. */
-  public Receipt toReceipt() {
-    return new Receipt(
-        item.proposal(),
-        group.openingHeader(),
-        item.batchPath(),
-        BallotColumn.selectRecords(group.ballots(), column.countedRecords()).stream()
-            .map(BallotProof::toStandalone)
-            .toList(),
-        item.entry(),
-        item.inclusionPath(),
-        bundle.head(),
-        bundle.transitions());
+  Receipt toReceipt();
+
+  default Digest proposalId() {
+    return proposal().id();
   }
+
+  default Entry.Decision decision() {
+    return (Entry.Decision) entry().content();
+  }
+
+  default Outcome outcome() {
+    return decision().outcome();
+  }
+
+  default Summary toSummary() {
+    Entry.Decision decision = decision();
+    return new Summary(
+        proposalId(),
+        decision.outcome(),
+        entry().index(),
+        entry().epoch(),
+        decision.yesWeight(),
+        decision.noWeight(),
+        decision.abstainWeight(),
+        requiredWeight(),
+        snapshot().totalWeight(),
+        decision.reason(),
+        decision.keyVersion());
+  }
+
+  /** The fields that the commands print for an outcome. */
+  record Summary(
+      Digest proposalId,
+      Outcome outcome,
+      long ledgerIndex,
+      long epoch,
+      long yesWeight,
+      long noWeight,
+      long abstainWeight,
+      long requiredWeight,
+      long totalWeight,
+      String reason,
+      long keyVersion) {}
 }

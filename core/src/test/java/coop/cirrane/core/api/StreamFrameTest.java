@@ -44,15 +44,6 @@ class StreamFrameTest {
     }
     CodecAssertions.assertMutationsAreRejectedOrCanonical(
         new StreamFrame.Receipts(values.nextBytes(200)), StreamFrame::read, random, 300);
-    CodecAssertions.assertMutationsAreRejectedOrCanonical(
-        new StreamFrame.SharedReceipts(
-            List.of(1L, 2L),
-            List.of(new StreamFrame.SharedBlock(5, values.nextBytes(50))),
-            List.of(List.of(3L, 5L), List.of()),
-            values.nextBytes(50)),
-        StreamFrame::read,
-        random,
-        300);
   }
 
   @Test

@@ -28,7 +28,6 @@ import coop.cirrane.core.ballot.LeafProof;
 import coop.cirrane.core.ballot.SetLeaf;
 import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.ballot.SparseChoices;
-import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
@@ -85,7 +84,7 @@ class ForgedReceiptTest {
 
   @Test
   void theUnchangedReceiptIsValid() {
-    Receipt receipt = createReceipt();
+    LegacyReceipt receipt = createReceipt();
     ReceiptVerifier verifier = new ReceiptVerifier(SCHEME, first.genesis());
 
     VerifiedReceipt verified = verifier.verify(receipt);
@@ -203,10 +202,10 @@ class ForgedReceiptTest {
 
   @Test
   void aDecisionCannotBeShownForAnotherSignedProposal() {
-    Receipt valid = createReceipt();
+    LegacyReceipt valid = createReceipt();
     changes = List.of(new KeyChange(ProposalType.DISPATCH_RULE, "key", "2"));
-    Receipt receipt =
-        new Receipt(
+    LegacyReceipt receipt =
+        new LegacyReceipt(
             createReceipt().proposal(),
             valid.openingHeader(),
             List.of(),
@@ -221,10 +220,10 @@ class ForgedReceiptTest {
 
   @Test
   void aReceiptMustHoldADecision() {
-    Receipt valid = createReceipt();
+    LegacyReceipt valid = createReceipt();
     Entry entry = new Entry(0, Digest.ZERO, 0, 0, new Entry.EpochChange(OTHER_HASH));
-    Receipt receipt =
-        new Receipt(
+    LegacyReceipt receipt =
+        new LegacyReceipt(
             valid.proposal(),
             valid.openingHeader(),
             List.of(),
@@ -239,7 +238,7 @@ class ForgedReceiptTest {
 
   @Test
   void theEntriesOfAGroupMustShareTheirEpoch() {
-    Receipt receipt = createReceipt();
+    LegacyReceipt receipt = createReceipt();
     List<Entry> entries =
         List.of(
             receipt.entry(), new Entry(1, Digest.ZERO, 1, DEADLINE_MS, receipt.entry().content()));
@@ -267,7 +266,7 @@ class ForgedReceiptTest {
   @ValueSource(booleans = {true, false})
   void anEntryVerifiesUnderAHeadBeyondTheRememberedEpochs(boolean startsAtTheEntry) {
     epoch = createNextEpoch(first);
-    Receipt receipt = createReceipt();
+    LegacyReceipt receipt = createReceipt();
     ReceiptVerifier verifier = new ReceiptVerifier(SCHEME, first.genesis());
     verifier.verify(receipt);
     List<EpochTransition> transitions =
@@ -297,7 +296,7 @@ class ForgedReceiptTest {
   @Test
   void aThreadThatSharesARunningCheckRefusesItsInvalidSignature() throws Exception {
     signBallots = _ -> List.of(signSheet(OTHER_HASH, 1, 0, 1, 2));
-    Receipt receipt = createReceipt();
+    LegacyReceipt receipt = createReceipt();
     assertBothThreadsRefuse(
         scheme -> {
           BallotSignatureCache cache = new BallotSignatureCache(scheme, new SignatureCache());
@@ -358,43 +357,6 @@ class ForgedReceiptTest {
     assertFalse(secondResult.get());
   }
 
-  private static List<VerifiedReceipt> verifyWithSets(
-      ReceiptVerifier verifier, Receipt receipt, List<BallotSet> sets) {
-    ReceiptBundle bundle = receipt.toBundle();
-    var group =
-        new ReceiptBundle.Group(
-            receipt.openingHeader(), List.of(), bundle.groups().getFirst().items());
-    SharedBallots block =
-        verifier.decodeSharedBallots(BlockBody.ofBallotSets(sets, List.of()).encode());
-    return verifier.verify(
-        new ReceiptBundle(bundle.transitions(), bundle.head(), List.of(group)),
-        List.of(List.of(block)));
-  }
-
-  @Test
-  void sharedBallotsProveWhatTheirLeavesProve() {
-    signBallots = hash -> List.of(signLeaf(hash, 0), signLeaf(hash, 1), signLeaf(hash, 2));
-    Receipt receipt = createReceipt();
-    Digest hash = receipt.openingHeader().computeHash();
-    List<BallotSet> sets =
-        List.of(
-            signSet(OTHER_HASH, 3),
-            signSet(hash, 0),
-            signSet(hash, 1),
-            signSet(hash, 2),
-            signSet(hash, 3));
-    ReceiptVerifier verifier = new ReceiptVerifier(SCHEME, first.genesis());
-    assertEquals(receipt, verifyWithSets(verifier, receipt, sets).getFirst().toReceipt());
-    assertEquals(
-        receipt, verifier.verify(receipt.toBundle(), List.of(List.of())).getFirst().toReceipt());
-    assertRefused(
-        "do not give the weights", other -> verifyWithSets(other, receipt, sets.subList(0, 3)));
-    BallotSet forged = new BallotSet(2, sets.get(3).leaves(), sets.get(2).signature());
-    assertThrows(
-        VerificationException.class,
-        () -> verifyWithSets(verifier, receipt, List.of(sets.get(1), sets.get(2), forged)));
-  }
-
   @ParameterizedTest
   @ValueSource(ints = {0, 20, 39})
   void oneInvalidSignatureAmongParallelChecksRefusesAll(int invalidIndex) {
@@ -442,7 +404,7 @@ class ForgedReceiptTest {
   @Test
   void aLateBallotOfVersion1MustBeASheet() {
     useVersion1();
-    Receipt receipt = createReceipt();
+    LegacyReceipt receipt = createReceipt();
     Digest hash = receipt.openingHeader().computeHash();
     ReceiptVerifier verifier = new ReceiptVerifier(SCHEME, first.genesis());
     VerifiedReceipt verified = verifier.verify(receipt);
@@ -464,7 +426,7 @@ class ForgedReceiptTest {
     openingSnapshotHash = first.snapshot().hash();
   }
 
-  private Receipt createReceipt() {
+  private LegacyReceipt createReceipt() {
     Proposal proposal =
         new Proposal(
             MEMBER_ID,
@@ -492,7 +454,7 @@ class ForgedReceiptTest {
             1,
             furtherKeyVersions);
     Entry entry = new Entry(0, Digest.ZERO, epoch.number(), entryTimeMs, decision);
-    return new Receipt(
+    return new LegacyReceipt(
         signed,
         opening,
         List.of(),
@@ -535,7 +497,7 @@ class ForgedReceiptTest {
   }
 
   private void assertRefused(String expectedCause) {
-    Receipt receipt = createReceipt();
+    LegacyReceipt receipt = createReceipt();
     assertRefused(expectedCause, verifier -> verifier.verify(receipt));
   }
 

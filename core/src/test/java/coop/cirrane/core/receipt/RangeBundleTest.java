@@ -53,7 +53,7 @@ class RangeBundleTest {
   private final CountingScheme scheme = new CountingScheme(SCHEME);
   private final ReceiptVerifier verifier = new ReceiptVerifier(scheme, chain.genesis());
   private final BundleReader reader = new BundleReader();
-  private BundleWriter writer = new BundleWriter(chain, 0);
+  private TestBundleWriter writer = new TestBundleWriter(chain, 0);
 
   private List<byte[]> writeBundles(List<Entry> entries) {
     return writer.writeBundles(
@@ -67,7 +67,7 @@ class RangeBundleTest {
     writeBundles(entries)
         .forEach(bundle -> receipts.addAll(verifier.verify(reader.readBundle(bundle))));
     assertEquals(
-        Set.copyOf(entries), Set.copyOf(Lists.transform(receipts, VerifiedOutcome::entry)));
+        Set.copyOf(entries), Set.copyOf(Lists.transform(receipts, VerifiedReceipt::entry)));
     return receipts;
   }
 
@@ -98,7 +98,8 @@ class RangeBundleTest {
     int receiptCount = 0;
     while (chain.height() < 400) {
       for (VerifiedRangeReceipt receipt : sendReceipts(traffic.commitBlock())) {
-        RangeReceipt exported = receipt.toReceipt(assembler.listTransitions(0, receipt.head()));
+        RangeReceipt exported =
+            receipt.toReceipt().withTransitions(assembler.listTransitions(0, receipt.head()));
         assertEquals(receipt.toSummary(), verifier.verify(exported).toSummary());
         if (receiptCount++ % 20 == 0) {
           RangeReceipt alone = chain.createReceipt(receipt.entry(), chain.epoch().number());
@@ -144,7 +145,7 @@ class RangeBundleTest {
 
     // Another connection repeats only the members' signatures.
     List<Entry> last = decisionsByBlock.getLast();
-    writer = new BundleWriter(chain, 0);
+    writer = new TestBundleWriter(chain, 0);
     verifier.verify(new BundleReader().readBundle(writeBundles(last).getFirst()));
     assertEquals(expectedCount + last.size(), scheme.ed25519Count.sum() + scheme.blsCount.sum());
   }
@@ -200,7 +201,7 @@ class RangeBundleTest {
       chain.closeEpoch();
     }
     chain.commitBlock();
-    writer = new BundleWriter(chain, 100);
+    writer = new TestBundleWriter(chain, 100);
     var trusting = new ReceiptVerifier(SCHEME, chain.epoch());
     int snapshotBytes = chain.getSnapshot(0).encode().length;
 
@@ -283,7 +284,7 @@ class RangeBundleTest {
     }
     chain.closeEpoch();
     chain.commitBlock();
-    writer = new BundleWriter(chain, 1);
+    writer = new TestBundleWriter(chain, 1);
     var trusting = new ReceiptVerifier(SCHEME, chain.epoch());
     byte[] original = writeBundles(entries).getFirst();
 
@@ -301,7 +302,7 @@ class RangeBundleTest {
             return;
           }
           assertEquals(
-              Set.copyOf(entries), Set.copyOf(Lists.transform(receipts, VerifiedOutcome::entry)));
+              Set.copyOf(entries), Set.copyOf(Lists.transform(receipts, VerifiedReceipt::entry)));
         });
   }
 

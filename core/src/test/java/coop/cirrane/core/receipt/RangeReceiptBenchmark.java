@@ -60,7 +60,7 @@ class RangeReceiptBenchmark {
     var scheme = new CountingScheme(NativeSignatureScheme.INSTANCE);
     var verifier = new ReceiptVerifier(scheme, chain.genesis());
     var selector = new RecordSelector(chain);
-    var writer = new BundleWriter(chain, 0);
+    var writer = new TestBundleWriter(chain, 0);
     var reader = new BundleReader();
     long[] timesNs = new long[4];
     long byteCount = 0;
@@ -123,7 +123,10 @@ class RangeReceiptBenchmark {
       var verifier = new ReceiptVerifier(NativeSignatureScheme.INSTANCE, chain.genesis());
       verifier.verify(receipt);
       sums[0] +=
-          new BundleWriter(chain, 0).writeBundles(block.head, List.of(selection)).getFirst().length;
+          new TestBundleWriter(chain, 0)
+              .writeBundles(block.head, List.of(selection))
+              .getFirst()
+              .length;
       sums[1] += Json.toBytes(receipt).length;
       sums[2] += receipt.records().size();
       sums[3] += receipt.anchors().size();

@@ -126,7 +126,7 @@ final class RangeVectorGenerator {
                     1)));
     chain.commitBlock();
     return () ->
-        new Receipt(
+        new LegacyReceipt(
             chain.getProposal(number),
             opening,
             chain.getBatchTree(opening).proveInclusion(1, 2),

@@ -160,7 +160,7 @@ class ReceiptVerifierTest {
   @Test
   void refusesEveryChangedByteOfABundle() {
     byte[] bundle =
-        readVector("valid/receipt-at-threshold.json", Receipt.class).toBundle().encode();
+        readVector("valid/receipt-at-threshold.json", LegacyReceipt.class).toBundle().encode();
     verifier.verify(ByteReader.decode(bundle, ReceiptBundle::read));
     for (int offset = 0; offset < bundle.length; offset++) {
       byte[] changed = bundle.clone();
@@ -189,7 +189,7 @@ class ReceiptVerifierTest {
                   return method.invoke(NativeSignatureScheme.INSTANCE, arguments);
                 });
     ReceiptVerifier shared = new ReceiptVerifier(countingScheme, genesis);
-    Receipt receipt = readVector("valid/receipt-at-threshold.json", Receipt.class);
+    LegacyReceipt receipt = readVector("valid/receipt-at-threshold.json", LegacyReceipt.class);
     int callCount = 32;
     try (ExecutorService threads = Executors.newFixedThreadPool(8)) {
       for (Future<VerifiedReceipt> result :
@@ -205,13 +205,13 @@ class ReceiptVerifierTest {
 
   @Test
   void trustedEpochRefusesEarlierHeadsAndOtherChains() {
-    Receipt laterHead = readVector("valid/receipt-later-head.json", Receipt.class);
+    LegacyReceipt laterHead = readVector("valid/receipt-later-head.json", LegacyReceipt.class);
     Epoch epochOne = verifier.verifyTransitions(laterHead.transitions().subList(0, 1));
     ReceiptVerifier trusting = new ReceiptVerifier(NativeSignatureScheme.INSTANCE, epochOne);
     assertEquals(0, trusting.verify(laterHead).entry().epoch());
     assertThrows(
         VerificationException.class,
-        () -> trusting.verify(readVector("valid/receipt-unanimous.json", Receipt.class)));
+        () -> trusting.verify(readVector("valid/receipt-unanimous.json", LegacyReceipt.class)));
     Snapshot other = SnapshotChange.applyAll(genesis.snapshot(), 1, List.of());
     assertThrows(
         VerificationException.class,
@@ -232,7 +232,7 @@ class ReceiptVerifierTest {
             values.nextWithdrawal(),
             values.nextHead(),
             values.nextEvidence(),
-            readVector("valid/receipt-epoch-2.json", Receipt.class))) {
+            readVector("valid/receipt-epoch-2.json", LegacyReceipt.class))) {
       assertArrayEquals(
           Json.toBytes(value), Json.toBytes(Json.parse(Json.toBytes(value), value.getClass())));
     }
@@ -245,7 +245,7 @@ class ReceiptVerifierTest {
   private static boolean isValid(ReceiptVerifier verifier, String kind, byte[] json) {
     try {
       switch (kind) {
-        case "receipt" -> verifier.verify(Json.parse(json, Receipt.class));
+        case "receipt" -> verifier.verify(Json.parse(json, LegacyReceipt.class));
         case "evidence" -> {
           EvidenceProof proof = Json.parse(json, EvidenceProof.class);
           assertFalse(verifier.verifyEvidence(proof.evidence(), proof.transitions()).isEmpty());

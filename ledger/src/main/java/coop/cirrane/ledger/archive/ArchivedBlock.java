@@ -306,12 +306,6 @@ public record ArchivedBlock(
     return BlockBody.read(skipToBody(encoding));
   }
 
-  /** Returns the encoded body of a valid encoding, without its proposals. */
-  public static byte[] readBodyWithoutProposals(byte[] encoding) {
-    ByteReader reader = skipHeader(encoding);
-    return BlockBody.stripProposals(reader, reader.readCount(Limits.MAX_BODY_BYTES));
-  }
-
   private static ByteReader skipToBody(byte[] encoding) {
     ByteReader reader = skipHeader(encoding);
     var _ = reader.readCount(Limits.MAX_BODY_BYTES);

@@ -3,18 +3,16 @@ package coop.cirrane.ledger.archive;
 import coop.cirrane.core.api.EntryBallots;
 import coop.cirrane.core.api.KeyHistory;
 import coop.cirrane.core.api.KeySchedule;
-import coop.cirrane.core.api.TransitionPages;
 import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
-import coop.cirrane.core.codec.ByteReader;
-import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.receipt.LateBallot;
+import coop.cirrane.core.receipt.LegacyReceipt;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.ReceiptBundle;
 import coop.cirrane.ledger.table.KeyValue;
@@ -23,7 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiPredicate;
-import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Reads of the finalized ledger. Implementations are thread-safe. Entries are visible up to the
@@ -40,7 +38,7 @@ public interface LedgerArchive {
 
   Optional<Head> findLatestHead();
 
-  /** Returns the proofs of rules version 4. The receipts here are those of earlier versions. */
+  /** Returns the proofs of rules version 4. */
   ProofArchive getProofs();
 
   /** Returns the ledger size of the latest head. */
@@ -147,34 +145,20 @@ public interface LedgerArchive {
   List<Digest> proveConsistency(long oldSize, long newSize);
 
   /**
-   * Writes the {@link ReceiptBundle} of distinct decisions. Recent decisions need no disk read.
+   * Returns a stream for decisions of any rules version. {@code editTransitions} can omit the
+   * transitions that the recipient gets in another way.
+   */
+  BundleStream openBundleStream(UnaryOperator<List<EpochTransition>> editTransitions);
+
+  /**
+   * Returns the receipts of distinct decisions of rules versions 1 to 3.
    *
    * @param head the latest head, or any other head of this ledger that covers the decisions
    * @param knownEpoch the highest epoch that the recipient has verified, or 0; the transitions
    *     start there, or at 0 if a decision is older
-   * @param isAbridged whether a long list of transitions is cut as {@link TransitionPages}
-   *     describes
-   * @param sharing is asked once per group, in order, with the heights of the blocks that hold its
-   *     ballots; if it accepts, the group is written without ballots
    * @throws BundleTooLargeException if there are several decisions, and their ballots exceed 4 MiB
    */
-  void writeBundle(
-      List<Long> ledgerIndexes,
-      Head head,
-      long knownEpoch,
-      boolean isAbridged,
-      Optional<Predicate<List<Long>>> sharing,
-      ByteWriter writer);
-
-  /** Returns a block's encoded body with an empty list of proposals. */
-  byte[] readBodyWithoutProposals(long height);
-
-  /** Returns what {@link #writeBundle} writes. */
-  default ReceiptBundle createBundle(List<Long> ledgerIndexes, Head head, long knownEpoch) {
-    ByteWriter writer = new ByteWriter();
-    writeBundle(ledgerIndexes, head, knownEpoch, false, Optional.empty(), writer);
-    return ByteReader.decode(writer.toBytes(), ReceiptBundle::read);
-  }
+  ReceiptBundle createBundle(List<Long> ledgerIndexes, Head head, long knownEpoch);
 
   /**
    * Prepares the ballots of a block that has just been stored for the receipts of the next seconds.
@@ -182,11 +166,28 @@ public interface LedgerArchive {
    */
   void prepareReceipts(long height);
 
-  default Receipt createReceipt(long ledgerIndex, Head head, long knownEpoch) {
+  /**
+   * Returns the receipt of a decision of any rules version, without late ballots. The parameters
+   * are like those of {@link #createBundle}.
+   */
+  Receipt createReceipt(long ledgerIndex, Head head, long knownEpoch);
+
+  /** Returns the receipt against the head that {@link #selectHead} returns. */
+  default Receipt createReceipt(long ledgerIndex, long knownEpoch) {
+    return createReceipt(ledgerIndex, selectHead(ledgerIndex, knownEpoch), knownEpoch);
+  }
+
+  /**
+   * Returns the last head of the entry's epoch, or of {@code knownEpoch} if that is later. A proof
+   * against it does not grow with the epochs that follow.
+   */
+  Head selectHead(long ledgerIndex, long knownEpoch);
+
+  default LegacyReceipt createLegacyReceipt(long ledgerIndex, Head head, long knownEpoch) {
     ReceiptBundle bundle = createBundle(List.of(ledgerIndex), head, knownEpoch);
     ReceiptBundle.Group group = bundle.groups().getFirst();
     ReceiptBundle.Item item = group.items().getFirst();
-    return new Receipt(
+    return new LegacyReceipt(
         item.proposal(),
         group.openingHeader(),
         item.batchPath(),

@@ -5,9 +5,7 @@ import coop.cirrane.core.block.Head;
 import coop.cirrane.core.evidence.EpochRecord;
 import coop.cirrane.core.receipt.ConflictProof;
 import coop.cirrane.core.receipt.RangeReceipt;
-import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 
 /**
  * The proofs of the entries of rules version 4. It is thread-safe, and throws like {@link
@@ -15,19 +13,6 @@ import java.util.function.Consumer;
  * entries, and a {@code knownEpoch} is one that the recipient has verified, at most the head's.
  */
 public interface ProofArchive {
-  /** The bundles of one connection. Not thread-safe. */
-  interface BundleStream {
-    /**
-     * Passes the encoded {@link RangeBundle}s of distinct decisions to {@code sink}. All must reach
-     * one {@link BundleReader}, in order, and after an exception the connection must end.
-     *
-     * @param ledgerIndexes at most {@link LedgerArchive#MAX_PAGE_SIZE}
-     * @param head of no earlier epoch than the previous one
-     */
-    void writeBundles(List<Long> ledgerIndexes, Head head, Consumer<byte[]> sink);
-  }
-
-  BundleStream openBundleStream(long knownEpoch);
 
   /** With {@code addsLateRecords}, it also holds the ballots after the outcome up to the head. */
   RangeReceipt createReceipt(long ledgerIndex, Head head, long knownEpoch, boolean addsLateRecords);

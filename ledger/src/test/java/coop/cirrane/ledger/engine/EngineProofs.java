@@ -20,7 +20,6 @@ import coop.cirrane.core.merkle.MerkleNodeSource;
 import coop.cirrane.core.merkle.MerkleTree;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.receipt.BundleReader;
-import coop.cirrane.core.receipt.BundleWriter;
 import coop.cirrane.core.receipt.ChainSource;
 import coop.cirrane.core.receipt.ConflictProof;
 import coop.cirrane.core.receipt.ProofAssembler;
@@ -29,7 +28,8 @@ import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.core.receipt.RecordSelection;
 import coop.cirrane.core.receipt.RecordSelector;
 import coop.cirrane.core.receipt.RecordedBlock;
-import coop.cirrane.core.receipt.VerifiedOutcome;
+import coop.cirrane.core.receipt.TestBundleWriter;
+import coop.cirrane.core.receipt.VerifiedReceipt;
 import coop.cirrane.ledger.DecidedProposal;
 import coop.cirrane.ledger.PackedBatch;
 import java.util.ArrayList;
@@ -55,7 +55,7 @@ final class EngineProofs implements ChainSource {
   private final List<EpochRecord> earlierRecords = new ArrayList<>();
   private final RecordSelector selector = new RecordSelector(this);
   private final ProofAssembler assembler = new ProofAssembler(this);
-  private final BundleWriter writer = new BundleWriter(this, 0);
+  private final TestBundleWriter writer = new TestBundleWriter(this, 0);
   private final BundleReader reader = new BundleReader();
   private final ReceiptVerifier verifier;
 
@@ -132,7 +132,7 @@ final class EngineProofs implements ChainSource {
     Set<Entry> entries = new HashSet<>();
     for (byte[] bundle : writer.writeBundles(signHead(outcome), selections)) {
       verifier.verify(reader.readBundle(bundle)).stream()
-          .map(VerifiedOutcome::entry)
+          .map(VerifiedReceipt::entry)
           .forEach(entries::add);
     }
     assertEquals(Set.copyOf(Lists.transform(outcome.decisions(), DecidedProposal::entry)), entries);

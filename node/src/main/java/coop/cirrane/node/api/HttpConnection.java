@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.ErrorCode;
+import coop.cirrane.core.api.TransitionPages;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.json.Json;
 import io.netty.buffer.ByteBufUtil;
@@ -98,7 +99,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
       services.accessPolicy().checkRequest(message.headers(), target.rawPath(), false);
       Router.checkQuery(target.parameters(), List.of());
       services.monitor().checkNotHalted();
-      new StreamSocket(services.streamServices(), guard, context.channel())
+      new StreamSocket(
+              services.streamServices(),
+              guard,
+              context.channel(),
+              message.headers().contains(TransitionPages.REQUEST_HEADER))
           .upgrade(context, message);
       return;
     }

@@ -1,7 +1,6 @@
 package coop.cirrane.node.api;
 
 import coop.cirrane.core.api.BallotHealth;
-import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.Release;
@@ -24,6 +23,7 @@ import java.util.function.Supplier;
  * The parts of a running node that the API uses.
  *
  * @param peerReleases for the replica thread only
+ * @param fetchReceiptFromPeers takes a proposal ID and the epoch that the recipient knows
  * @param peerKeyCount the TLS keys that the peer port admits
  */
 public record NodeAccess(
@@ -37,7 +37,7 @@ public record NodeAccess(
     Path dataDirectory,
     LongSupplier peerBytesSent,
     Supplier<Map<String, Release>> peerReleases,
-    BiFunction<Digest, Head, Optional<Receipt>> fetchReceiptFromPeers,
+    BiFunction<Digest, Long, Optional<Receipt>> fetchReceiptFromPeers,
     Supplier<BallotHealth> ballotHealth,
     BooleanSupplier isSignerConnected,
     BooleanSupplier isBackfillUrgent,

@@ -20,7 +20,7 @@ import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.BallotColumn;
 import coop.cirrane.core.receipt.LateBallot;
-import coop.cirrane.core.receipt.Receipt;
+import coop.cirrane.core.receipt.LegacyReceipt;
 import coop.cirrane.crypto.Ed25519Signature;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.OpenBatch;
@@ -163,8 +163,9 @@ final class OpenProposalRoutes {
                         archive, "proposal " + proposalId + " is not open and has no outcome"));
     // The receipt comes last, so that its transitions reach the epoch of every late ballot.
     List<LateBallot> lateBallots = archive.readLateBallots(ledgerIndex);
-    Receipt receipt =
-        archive.createReceipt(ledgerIndex, archive.findLatestHead().orElseThrow(), knownEpoch);
+    LegacyReceipt receipt =
+        archive.createLegacyReceipt(
+            ledgerIndex, archive.findLatestHead().orElseThrow(), knownEpoch);
     Epoch epoch = archive.findEpoch(receipt.entry().epoch()).orElseThrow();
     ChoiceVector counted =
         BallotColumn.count(

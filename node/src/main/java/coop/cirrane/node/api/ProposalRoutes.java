@@ -9,6 +9,7 @@ import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.SubmissionResult;
+import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.evidence.Evidence;
@@ -16,6 +17,7 @@ import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.core.receipt.ChoiceConflict;
+import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.ledger.Rejection;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
@@ -56,7 +58,12 @@ final class ProposalRoutes {
     router.addPublicRoute("POST", "/v1/proposals", this::submitProposal, "wait_ms", "known_epoch");
     router.addPublicRoute("POST", "/v1/proposals/batch", this::submitBatch);
     router.addPublicRoute(
-        "GET", "/v1/proposals/{proposal_id}/receipt", this::getReceipt, "wait_ms", "known_epoch");
+        "GET",
+        "/v1/proposals/{proposal_id}/receipt",
+        this::getReceipt,
+        "wait_ms",
+        "known_epoch",
+        "late_ballots");
     router.addPublicRoute("POST", "/v1/withdrawals", this::submitWithdrawal);
     router.addPublicRoute("POST", "/v1/evidence", this::submitEvidence);
   }
@@ -186,7 +193,7 @@ final class ProposalRoutes {
       ledgerIndex = node.archive().findDecisionIndex(proposalId);
     }
     if (ledgerIndex.isEmpty()) {
-      return fetchFromPeers(proposalId, node.archive().getFirstHeldIndex() > 0)
+      return fetchFromPeers(request, proposalId, node.archive().getFirstHeldIndex() > 0)
           .orElseThrow(
               () ->
                   createAbsenceError(node.archive(), "proposal " + proposalId + " has no outcome"));
@@ -194,16 +201,18 @@ final class ProposalRoutes {
     try {
       return createReceiptResponse(request, ledgerIndex.getAsLong(), knownEpoch);
     } catch (HistoryUnavailableException e) {
-      return fetchFromPeers(proposalId, true).orElseThrow(() -> e);
+      return fetchFromPeers(request, proposalId, true).orElseThrow(() -> e);
     }
   }
 
-  private Optional<ApiResponse> fetchFromPeers(Digest proposalId, boolean lacksHistory) {
-    return node.archive()
-        .findLatestHead()
-        .filter(_ -> lacksHistory)
-        .flatMap(head -> node.fetchReceiptFromPeers().apply(proposalId, head))
-        .map(ApiResponse::createJson);
+  /** A peer's receipt holds no late ballots. */
+  private Optional<ApiResponse> fetchFromPeers(
+      ApiRequest request, Digest proposalId, boolean lacksHistory) {
+    return lacksHistory && !request.getBoolean("late_ballots")
+        ? node.fetchReceiptFromPeers()
+            .apply(proposalId, request.getKnownEpoch())
+            .map(request::createProofResponse)
+        : Optional.empty();
   }
 
   /** Reports that a proposal is absent, unless it could be in the entries that this node lacks. */
@@ -237,13 +246,27 @@ final class ProposalRoutes {
 
   private ApiResponse createReceiptResponse(ApiRequest request, long ledgerIndex, long knownEpoch)
       throws InterruptedException {
-    LedgerArchive archive = node.archive();
+    boolean addsLateBallots = request.getBoolean("late_ballots");
     return gateway.runQuery(
         request,
         () ->
             request.createProofResponse(
-                archive.createReceipt(
-                    ledgerIndex, archive.findLatestHead().orElseThrow(), knownEpoch)));
+                addsLateBallots
+                    ? createLatestReceipt(ledgerIndex, knownEpoch)
+                    : node.archive().createReceipt(ledgerIndex, knownEpoch)));
+  }
+
+  /** Its head reaches the epoch of every late ballot. Those of older rules are in the tally. */
+  private Receipt createLatestReceipt(long ledgerIndex, long knownEpoch) {
+    LedgerArchive archive = node.archive();
+    Head head = archive.findLatestHead().orElseThrow();
+    return ReceiptSender.getDecision(archive.readEntries(ledgerIndex, 1).getFirst())
+            .count()
+            .isPresent()
+        ? archive
+            .getProofs()
+            .createReceipt(ledgerIndex, head, Math.min(knownEpoch, head.header().epoch()), true)
+        : archive.createReceipt(ledgerIndex, head, knownEpoch);
   }
 
   private ApiResponse submitWithdrawal(ApiRequest request) {

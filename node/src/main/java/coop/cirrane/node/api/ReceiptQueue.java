@@ -1,6 +1,5 @@
 package coop.cirrane.node.api;
 
-import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.ReceiptPriority;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
@@ -22,6 +21,9 @@ final class ReceiptQueue {
 
   /** A backlog takes about this many bundles, so a new receipt waits for such a part of it. */
   static final int BUNDLES_PER_BACKLOG = 24;
+
+  /** The pairs of batch and epoch in a deferred bundle. */
+  static final int MAX_DEFERRED_GROUP_COUNT = 16;
 
   /** A decision, with the time at which this node learned of it. */
   record Item(Entry entry, long decisionTimeNs, boolean isDeferred) {}
@@ -59,8 +61,10 @@ final class ReceiptQueue {
         allowsDeferred && !deferredItems.isEmpty() && (isDeferredTurn || newItems.isEmpty());
     isDeferredTurn = !isDeferred;
     return isDeferred
-        ? takeGroups(deferredItems, Math.ceilDiv(backlogCount, BUNDLES_PER_BACKLOG))
-        : takeGroups(newItems, ApiLimits.MAX_GROUPS_PER_FRAME);
+        ? takeGroups(
+            deferredItems,
+            Math.min(MAX_DEFERRED_GROUP_COUNT, Math.ceilDiv(backlogCount, BUNDLES_PER_BACKLOG)))
+        : takeGroups(newItems, MAX_RECEIPTS_PER_BUNDLE);
   }
 
   private static List<Item> takeGroups(Queue<Item> items, int maxGroupCount) {
@@ -69,7 +73,7 @@ final class ReceiptQueue {
     while (bundle.size() < MAX_RECEIPTS_PER_BUNDLE && !items.isEmpty()) {
       Entry next = items.element().entry;
       groups.add(Map.entry(ReceiptSender.getDecision(next).openingHash(), next.epoch()));
-      if (groups.size() > Math.min(maxGroupCount, ApiLimits.MAX_GROUPS_PER_FRAME)) {
+      if (groups.size() > maxGroupCount) {
         break;
       }
       bundle.add(items.remove());

@@ -1,28 +1,28 @@
 package coop.cirrane.node.api;
 
-import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Lists;
 import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;
+import coop.cirrane.core.api.StreamFrame;
+import coop.cirrane.core.api.TransitionPages;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
-import coop.cirrane.ledger.archive.BundleTooLargeException;
+import coop.cirrane.ledger.archive.BundleStream;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.net.InetAddress;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,10 +40,10 @@ final class ReceiptSender {
   private final BiConsumer<Digest, ApiError> refuse;
   private final ReceiptQueue unsentDecisions = new ReceiptQueue();
 
-  /** The halves of bundles whose ballots were too large. */
-  private final Deque<Map<Long, Digest>> splitBundles = new ArrayDeque<>();
+  /** The decisions that were taken from the queue, and that the last bundle could not hold. */
+  private final NavigableMap<Long, Digest> takenIdsByIndex = new TreeMap<>();
 
-  private BundleEncoder encoder;
+  private final BundleStream bundles;
   private long knownEpoch;
   private long oldestDecisionTimeNs;
   private boolean isBundleDeferred;
@@ -56,26 +56,17 @@ final class ReceiptSender {
       StreamSession.Services services,
       InetAddress clientAddress,
       Channel channel,
-      BiConsumer<Digest, ApiError> refuse) {
+      BiConsumer<Digest, ApiError> refuse,
+      boolean abridgesTransitions) {
     this.services = services;
     this.clientAddress = clientAddress;
     this.channel = channel;
     this.refuse = refuse;
-    encoder = new BundleEncoder(services.archive(), false, System::nanoTime);
-  }
-
-  /** Requires that no receipt has been sent. */
-  void allowSharing() {
-    encoder = new BundleEncoder(services.archive(), true, System::nanoTime);
-  }
-
-  /** Requires that no receipt has been sent, and must follow {@link #allowSharing}. */
-  void allowAbridgedTransitions() {
-    encoder.allowAbridgedTransitions();
-  }
-
-  boolean isSharing() {
-    return encoder.isSharing();
+    bundles =
+        services
+            .archive()
+            .openBundleStream(
+                abridgesTransitions ? TransitionPages::abridgeList : UnaryOperator.identity());
   }
 
   void setKnownEpoch(long epoch) {
@@ -90,7 +81,7 @@ final class ReceiptSender {
   void discardDecisions() {
     services.subscriptionLimiter().release(clientAddress, unsentDecisions.size());
     unsentDecisions.clear();
-    splitBundles.clear();
+    takenIdsByIndex.clear();
   }
 
   /** Starts a bundle, unless one is in flight. */
@@ -98,35 +89,31 @@ final class ReceiptSender {
     if (isBundleInFlight) {
       return;
     }
-    Map<Long, Digest> proposalIdsByIndex =
-        splitBundles.isEmpty() ? takeDecisions() : splitBundles.removeFirst();
-    if (proposalIdsByIndex.isEmpty()) {
+    if (takenIdsByIndex.isEmpty()) {
+      takeDecisions();
+    }
+    if (takenIdsByIndex.isEmpty()) {
       return;
     }
     isBundleInFlight = true;
     long epoch = knownEpoch;
-    long decisionTimeNs = oldestDecisionTimeNs;
+    NavigableSet<Long> unsentIndexes = new TreeSet<>(takenIdsByIndex.navigableKeySet());
     CompletableFuture.supplyAsync(
-            () -> encodeBundle(List.copyOf(proposalIdsByIndex.keySet()), epoch),
-            services.receiptThread())
+            () -> encodeBundle(unsentIndexes, epoch), services.receiptThread())
         .whenCompleteAsync(
             (message, failure) -> {
               if (failure == null) {
-                services.metrics().countReceipts(proposalIdsByIndex.size(), decisionTimeNs);
+                int takenCount = takenIdsByIndex.size();
+                takenIdsByIndex.keySet().retainAll(unsentIndexes);
+                services
+                    .metrics()
+                    .countReceipts(takenCount - takenIdsByIndex.size(), oldestDecisionTimeNs);
                 writeBundle(message);
-              } else if (failure.getCause() instanceof BundleTooLargeException) {
-                for (List<Map.Entry<Long, Digest>> half :
-                    Lists.partition(
-                            List.copyOf(proposalIdsByIndex.entrySet()),
-                            Math.ceilDiv(proposalIdsByIndex.size(), 2))
-                        .reversed()) {
-                  splitBundles.addFirst(ImmutableMap.copyOf(half));
-                }
-                finishBundle();
               } else {
                 ApiError error =
                     new ApiError(ErrorCode.UNAVAILABLE, ApiErrors.fromFailure(failure).message());
-                proposalIdsByIndex.values().forEach(id -> refuse.accept(id, error));
+                takenIdsByIndex.values().forEach(id -> refuse.accept(id, error));
+                takenIdsByIndex.clear();
                 finishBundle();
               }
             },
@@ -157,8 +144,7 @@ final class ReceiptSender {
     sendNextBundle();
   }
 
-  private Map<Long, Digest> takeDecisions() {
-    Map<Long, Digest> proposalIdsByIndex = new LinkedHashMap<>();
+  private void takeDecisions() {
     List<ReceiptQueue.Item> items = unsentDecisions.takeBundle(pongTimeout == null);
     if (!items.isEmpty()) {
       oldestDecisionTimeNs = items.getFirst().decisionTimeNs();
@@ -166,16 +152,18 @@ final class ReceiptSender {
       services.subscriptionLimiter().release(clientAddress, items.size());
     }
     for (ReceiptQueue.Item item : items) {
-      proposalIdsByIndex.put(item.entry().index(), getDecision(item.entry()).proposalId());
+      takenIdsByIndex.put(item.entry().index(), getDecision(item.entry()).proposalId());
     }
-    return proposalIdsByIndex;
   }
 
-  private WebSocketFrame encodeBundle(List<Long> ledgerIndexes, long epoch) {
+  private WebSocketFrame encodeBundle(NavigableSet<Long> ledgerIndexes, long epoch) {
     if (!channel.isActive()) {
       throw new ApiException(ErrorCode.UNAVAILABLE, "the client has disconnected");
     }
-    return new BinaryWebSocketFrame(encoder.encodeFrame(ledgerIndexes, epoch, channel.alloc()));
+    return StreamSocket.toMessage(
+        new StreamFrame.Receipts(
+            bundles.writeBundle(
+                ledgerIndexes, services.archive().findLatestHead().orElseThrow(), epoch)));
   }
 
   static Entry.Decision getDecision(Entry entry) {

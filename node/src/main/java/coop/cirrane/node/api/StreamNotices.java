@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -22,21 +21,15 @@ final class StreamNotices implements Subscriptions.Subscriber {
   private final StreamSession.Services services;
   private final InetAddress clientAddress;
   private final Channel channel;
-  private final BooleanSupplier needsProofs;
   private final Set<Digest> watchedIds = new HashSet<>();
 
   /** Guarded by {@code this}. */
   private List<Digest> acceptedIds = new ArrayList<>();
 
-  StreamNotices(
-      StreamSession.Services services,
-      InetAddress clientAddress,
-      Channel channel,
-      BooleanSupplier needsProofs) {
+  StreamNotices(StreamSession.Services services, InetAddress clientAddress, Channel channel) {
     this.services = services;
     this.clientAddress = clientAddress;
     this.channel = channel;
-    this.needsProofs = needsProofs;
   }
 
   /** Thread-safe. */
@@ -73,11 +66,6 @@ final class StreamNotices implements Subscriptions.Subscriber {
 
   void close() {
     List.copyOf(watchedIds).forEach(this::removeWatch);
-  }
-
-  @Override
-  public boolean needsProofs() {
-    return needsProofs.getAsBoolean();
   }
 
   @Override

@@ -47,34 +47,19 @@ final class StreamSession implements Subscriptions.Subscriber {
   /** Bounds the lookups that a client can queue by subscribing and unsubscribing. */
   private int queuedLookupCount;
 
-  /** The intake thread reads it too. */
-  private volatile boolean isVersion2;
-
-  StreamSession(Services services, InetAddress clientAddress, Channel channel) {
+  StreamSession(
+      Services services, InetAddress clientAddress, Channel channel, boolean abridgesTransitions) {
     this.services = services;
     this.clientAddress = clientAddress;
     this.channel = channel;
-    receipts = new ReceiptSender(services, clientAddress, channel, this::refuse);
-    notices = new StreamNotices(services, clientAddress, channel, () -> !receipts.isSharing());
+    receipts =
+        new ReceiptSender(services, clientAddress, channel, this::refuse, abridgesTransitions);
+    notices = new StreamNotices(services, clientAddress, channel);
   }
 
   /** A stream starts with a pong. */
   void start() {
     services.monitor().fetchStatus().whenCompleteAsync((_, _) -> sendPong(), channel.eventLoop());
-  }
-
-  void enableVersion2() {
-    isVersion2 = true;
-    receipts.allowSharing();
-  }
-
-  void allowAbridgedTransitions() {
-    receipts.allowAbridgedTransitions();
-  }
-
-  @Override
-  public boolean needsProofs() {
-    return !receipts.isSharing();
   }
 
   void applyFrame(StreamFrame frame) {
@@ -96,8 +81,7 @@ final class StreamSession implements Subscriptions.Subscriber {
         unsubscribe.proposalIds().forEach(this::unsubscribe);
         unsubscribe.proposalIds().forEach(notices::removeWatch);
       }
-      case StreamFrame.Watch watch when isVersion2 ->
-          watch.proposalIds().forEach(notices::addWatch);
+      case StreamFrame.Watch watch -> watch.proposalIds().forEach(notices::addWatch);
       case StreamFrame.Ping _ -> sendPong();
       default ->
           throw new IllegalArgumentException(
@@ -157,9 +141,7 @@ final class StreamSession implements Subscriptions.Subscriber {
 
   private void applyResult(Digest proposalId, Optional<ApiError> error) {
     if (error.isEmpty()) {
-      if (isVersion2) {
-        notices.onAccepted(proposalId);
-      }
+      notices.onAccepted(proposalId);
     } else if (!channel.eventLoop().inEventLoop()) {
       channel.eventLoop().execute(() -> applyResult(proposalId, error));
     } else if (unsubscribe(proposalId)) {

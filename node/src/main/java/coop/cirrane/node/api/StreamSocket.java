@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Ascii;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.StreamFrame;
-import coop.cirrane.core.api.TransitionPages;
 import coop.cirrane.core.codec.ByteReader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -27,8 +26,6 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import io.netty.handler.timeout.IdleStateEvent;
-import java.util.Optional;
-import java.util.stream.Stream;
 
 /** The WebSocket under a {@link StreamSession}: its handshake, control frames and closure. */
 final class StreamSocket extends SimpleChannelInboundHandler<WebSocketFrame> {
@@ -37,10 +34,14 @@ final class StreamSocket extends SimpleChannelInboundHandler<WebSocketFrame> {
   private final Channel channel;
   private boolean hasIncompleteMessage;
 
-  StreamSocket(StreamSession.Services services, ConnectionGuard guard, Channel channel) {
+  StreamSocket(
+      StreamSession.Services services,
+      ConnectionGuard guard,
+      Channel channel,
+      boolean abridgesTransitions) {
     this.guard = guard;
     this.channel = channel;
-    session = new StreamSession(services, guard.getClientAddress(), channel);
+    session = new StreamSession(services, guard.getClientAddress(), channel, abridgesTransitions);
   }
 
   static WebSocketFrame toMessage(StreamFrame frame) {
@@ -50,28 +51,18 @@ final class StreamSocket extends SimpleChannelInboundHandler<WebSocketFrame> {
   /** Replaces the HTTP handler of {@code context} with this session. */
   void upgrade(ChannelHandlerContext context, FullHttpRequest request) {
     HttpHeaders headers = request.headers();
-    Optional<String> subprotocol =
-        Stream.of(ApiLimits.SHARING_SUBPROTOCOL, ApiLimits.STREAM_SUBPROTOCOL)
-            .filter(
-                name -> headers.containsValue(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL, name, false))
-            .findFirst();
     checkArgument(
         request.method().equals(HttpMethod.GET)
             && headers.containsValue(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET, true)
             && headers.containsValue(HttpHeaderNames.CONNECTION, HttpHeaderValues.UPGRADE, true)
             && headers.contains(HttpHeaderNames.SEC_WEBSOCKET_KEY)
-            && subprotocol.isPresent(),
+            && headers.containsValue(
+                HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL, ApiLimits.STREAM_SUBPROTOCOL, false),
         "%s needs a WebSocket handshake with the subprotocol %s",
         ApiLimits.STREAM_PATH,
         ApiLimits.STREAM_SUBPROTOCOL);
-    if (subprotocol.get().equals(ApiLimits.SHARING_SUBPROTOCOL)) {
-      session.enableVersion2();
-    }
-    if (headers.contains(TransitionPages.REQUEST_HEADER)) {
-      session.allowAbridgedTransitions();
-    }
     new WebSocketServerHandshaker13(
-            ApiLimits.STREAM_PATH, subprotocol.get(), false, ApiLimits.MAX_REQUEST_BYTES)
+            ApiLimits.STREAM_PATH, ApiLimits.STREAM_SUBPROTOCOL, false, ApiLimits.MAX_REQUEST_BYTES)
         .handshake(channel, request)
         .addListener(_ -> session.start());
     context.pipeline().addLast(new MessageAggregator(), this).remove(context.handler());

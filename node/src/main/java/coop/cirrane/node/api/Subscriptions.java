@@ -34,11 +34,6 @@ final class Subscriptions implements ReplicaListener {
 
     /** This node stopped forwarding the proposal. The subscription continues. */
     default void onDropped(Digest proposalId, Rejection rejection) {}
-
-    /** Returns whether its receipts hold a proof per ballot. */
-    default boolean needsProofs() {
-      return true;
-    }
   }
 
   private final LedgerArchive archive;
@@ -60,9 +55,7 @@ final class Subscriptions implements ReplicaListener {
 
   /** The caller then calls {@link #notifyIfDecided}, which covers an earlier decision. */
   void add(Digest proposalId, Subscriber subscriber) {
-    if (subscriber.needsProofs()) {
-      preparationEndNs = System.nanoTime() + PREPARATION_NS;
-    }
+    preparationEndNs = System.nanoTime() + PREPARATION_NS;
     subscribersById.merge(
         proposalId,
         List.of(subscriber),
@@ -92,7 +85,6 @@ final class Subscriptions implements ReplicaListener {
   public void onCommitted(ExecutedBlock block, Optional<Head> head) {
     long height = block.block().header().height();
     if (!subscribersById.isEmpty()
-        && !block.addedBallots().isEmpty()
         && System.nanoTime() - preparationEndNs < 0
         && System.currentTimeMillis() - block.state().timestampMs() < MAX_PREPARED_AGE_MS) {
       backgroundThread.execute(() -> archive.prepareReceipts(height));

@@ -77,7 +77,8 @@ public interface DecidedProposals {
     var decision = (Entry.Decision) entry.content();
     BlockHeader opening =
         archive
-            .createReceipt(entry.index(), archive.findLatestHead().orElseThrow(), entry.epoch())
+            .createLegacyReceipt(
+                entry.index(), archive.findLatestHead().orElseThrow(), entry.epoch())
             .openingHeader();
     Map<Long, Integer> indexesByEpoch = lineage.findIndexes(opening.epoch());
     for (long epoch = entry.epoch() - 1; epoch >= opening.epoch(); epoch--) {

@@ -10,10 +10,8 @@ import coop.cirrane.ledger.archive.BallotCollector;
 import coop.cirrane.ledger.archive.BlockBallots;
 import coop.cirrane.ledger.archive.BundleTooLargeException;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -62,14 +60,6 @@ final class BallotReader {
           "the ballots of a bundle exceed " + maxByteCount + " bytes");
     }
     return collector;
-  }
-
-  /** Returns the blocks that {@link #collectBallots} would read. */
-  List<Long> listHeights(
-      BlockHeader opening, long epoch, Map<Integer, Long> lastHeightsByPosition) {
-    List<Long> heights = new ArrayList<>();
-    scanHeights(opening, epoch, lastHeightsByPosition, heights::add);
-    return heights;
   }
 
   private void scanHeights(

@@ -6,12 +6,12 @@ import com.google.common.base.Strings;
 import coop.cirrane.core.api.EntryBallots;
 import coop.cirrane.core.api.KeyHistory;
 import coop.cirrane.core.api.KeySchedule;
-import coop.cirrane.core.api.TransitionPages;
 import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
@@ -19,11 +19,14 @@ import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.LateBallot;
+import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.ReceiptBundle;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.ledger.archive.BallotCollector;
+import coop.cirrane.ledger.archive.BundleStream;
+import coop.cirrane.ledger.archive.BundleTooLargeException;
 import coop.cirrane.ledger.archive.EntryDetails;
 import coop.cirrane.ledger.archive.EntryFilter;
 import coop.cirrane.ledger.archive.EntryPage;
@@ -45,7 +48,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
-import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 
 /** Builds the answers of {@link LedgerArchive} from a {@link DiskLedgerStore}. */
@@ -57,7 +60,7 @@ final class DiskLedgerArchive implements LedgerArchive {
   private final DiskLedgerStore store;
   private final Ledger ledger;
   private final BallotReader ballotReader;
-  private final ProofArchive proofs;
+  private final DiskProofArchive proofs;
   private final LatestValues latestValues;
 
   /** A carried batch has decisions in several epochs, each with its own ballots. */
@@ -251,7 +254,7 @@ final class DiskLedgerArchive implements LedgerArchive {
 
   private LateBallotReader createLateReader(long ledgerIndex) {
     EntryReader reader = new EntryReader(store);
-    return createLateReader(reader, getDecisionEntry(reader, ledgerIndex, getLedgerSize()));
+    return createLateReader(reader, getLegacyDecision(reader, ledgerIndex, getLedgerSize()));
   }
 
   private LateBallotReader createLateReader(EntryReader reader, Entry entry) {
@@ -319,13 +322,66 @@ final class DiskLedgerArchive implements LedgerArchive {
   }
 
   @Override
-  public void writeBundle(
+  public Head selectHead(long ledgerIndex, long knownEpoch) {
+    Head latest = findLatestHead().orElseThrow();
+    long epochNumber =
+        Math.max(
+            knownEpoch,
+            getDecisionEntry(new EntryReader(store), ledgerIndex, latest.header().ledgerSize())
+                .epoch());
+    return epochNumber >= latest.header().epoch()
+        ? latest
+        : readTransitions(epochNumber, epochNumber + 1).getFirst().closingHead();
+  }
+
+  @Override
+  public Receipt createReceipt(long ledgerIndex, Head head, long knownEpoch) {
+    return hasCount(
+            getDecisionEntry(new EntryReader(store), ledgerIndex, head.header().ledgerSize()))
+        ? proofs.createReceipt(
+            ledgerIndex, head, Math.min(knownEpoch, head.header().epoch()), false)
+        : createLegacyReceipt(ledgerIndex, head, knownEpoch);
+  }
+
+  @Override
+  public BundleStream openBundleStream(UnaryOperator<List<EpochTransition>> editTransitions) {
+    BundleStream rangeStream = proofs.openBundleStream(editTransitions);
+    return (ledgerIndexes, head, knownEpoch) -> {
+      EntryReader reader = new EntryReader(store);
+      List<Long> legacyIndexes =
+          ledgerIndexes.stream()
+              .takeWhile(
+                  index -> !hasCount(getDecisionEntry(reader, index, head.header().ledgerSize())))
+              .toList();
+      if (legacyIndexes.isEmpty()) {
+        return rangeStream.writeBundle(ledgerIndexes, head, knownEpoch);
+      }
+      for (int count = legacyIndexes.size(); ; count = Math.ceilDiv(count, 2)) {
+        try {
+          byte[] bundle =
+              encodeBundle(legacyIndexes.subList(0, count), head, knownEpoch, editTransitions);
+          ledgerIndexes.headSet(legacyIndexes.get(count - 1), true).clear();
+          return bundle;
+        } catch (BundleTooLargeException _) {
+          // A bundle of one receipt is never too large.
+        }
+      }
+    };
+  }
+
+  @Override
+  public ReceiptBundle createBundle(List<Long> ledgerIndexes, Head head, long knownEpoch) {
+    return ByteReader.decode(
+        encodeBundle(ledgerIndexes, head, knownEpoch, UnaryOperator.identity()),
+        ReceiptBundle::read);
+  }
+
+  private byte[] encodeBundle(
       List<Long> ledgerIndexes,
       Head head,
       long knownEpoch,
-      boolean isAbridged,
-      Optional<Predicate<List<Long>>> sharing,
-      ByteWriter writer) {
+      UnaryOperator<List<EpochTransition>> editTransitions) {
+    ByteWriter writer = new ByteWriter();
     checkArgument(!ledgerIndexes.isEmpty(), "ledgerIndexes must not be empty");
     checkArgument(knownEpoch >= 0, "the known epoch must be >= 0, got %s", knownEpoch);
     EntryReader reader = new EntryReader(store);
@@ -334,7 +390,7 @@ final class DiskLedgerArchive implements LedgerArchive {
     Map<GroupKey, List<Entry>> entriesByBatch = new LinkedHashMap<>();
     long firstEpoch = Math.min(knownEpoch, header.epoch());
     for (long ledgerIndex : ledgerIndexes.stream().sorted().toList()) {
-      Entry entry = getDecisionEntry(reader, ledgerIndex, header.ledgerSize());
+      Entry entry = getLegacyDecision(reader, ledgerIndex, header.ledgerSize());
       entriesByBatch
           .computeIfAbsent(
               new GroupKey(((Entry.Decision) entry.content()).openingHash(), entry.epoch()),
@@ -344,10 +400,7 @@ final class DiskLedgerArchive implements LedgerArchive {
     }
     List<EpochTransition> transitions = readTransitions(firstEpoch, header.epoch());
     ReceiptBundle.writePrefix(
-        writer,
-        isAbridged ? TransitionPages.abridgeList(transitions) : transitions,
-        head,
-        entriesByBatch.size());
+        writer, editTransitions.apply(transitions), head, entriesByBatch.size());
     long freeByteCount = ledgerIndexes.size() == 1 ? Long.MAX_VALUE : MAX_BUNDLE_BALLOT_BYTES;
     for (Map.Entry<GroupKey, List<Entry>> group : entriesByBatch.entrySet()) {
       BatchProofs batch = getBatchProofs(reader, group.getKey().openingHash());
@@ -363,15 +416,6 @@ final class DiskLedgerArchive implements LedgerArchive {
                 entry,
                 reader.proveInclusion(entry.index(), header.ledgerSize())));
       }
-      if (sharing.isPresent()
-          && sharing
-              .get()
-              .test(
-                  ballotReader.listHeights(
-                      batch.opening(), group.getKey().epoch(), lastHeightsByPosition))) {
-        writer.write(new ReceiptBundle.Group(batch.opening(), List.of(), items));
-        continue;
-      }
       BallotCollector ballots =
           ballotReader.collectBallots(
               batch.opening(),
@@ -382,6 +426,7 @@ final class DiskLedgerArchive implements LedgerArchive {
       freeByteCount -= ballots.getByteCount();
       ReceiptBundle.Group.writeParts(writer, batch.opening(), ballots::writeProofs, items);
     }
+    return writer.toBytes();
   }
 
   @Override
@@ -397,20 +442,6 @@ final class DiskLedgerArchive implements LedgerArchive {
                 ballotReader.prepareBallots(height);
               }
             });
-  }
-
-  @Override
-  public byte[] readBodyWithoutProposals(long height) {
-    Optional<ArchivedBlock> recent = store.getBlocks().findRecent(height);
-    if (recent.isPresent()) {
-      return recent.get().block().encodeBodyWithoutProposals();
-    }
-    byte[] record =
-        store.getManifest().holdsBlock(height) ? store.getBlocks().readRecord(height) : null;
-    if (record == null) {
-      throw EntryReader.createMissingBlockError(height);
-    }
-    return ArchivedBlock.readBodyWithoutProposals(record);
   }
 
   void trimCaches() {
@@ -438,6 +469,11 @@ final class DiskLedgerArchive implements LedgerArchive {
     Entry entry = reader.getEntry(ledgerIndex);
     checkArgument(
         entry.content() instanceof Entry.Decision, "entry %s is not a decision", ledgerIndex);
+    return entry;
+  }
+
+  private static Entry getLegacyDecision(EntryReader reader, long ledgerIndex, long ledgerSize) {
+    Entry entry = getDecisionEntry(reader, ledgerIndex, ledgerSize);
     checkArgument(
         !hasCount(entry),
         "entry %s has rules version 4, whose proofs have another format",

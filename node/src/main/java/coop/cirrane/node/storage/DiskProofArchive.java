@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import coop.cirrane.core.api.EntryBallots;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.NodeInfo;
@@ -19,13 +20,13 @@ import coop.cirrane.core.receipt.RangeReceipt;
 import coop.cirrane.core.receipt.RecordSelection;
 import coop.cirrane.core.receipt.RecordSelector;
 import coop.cirrane.ledger.Ledger;
-import coop.cirrane.ledger.archive.LedgerArchive;
+import coop.cirrane.ledger.archive.BundleStream;
 import coop.cirrane.ledger.archive.ProofArchive;
-import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Builds the answers of {@link ProofArchive} from a {@link DiskLedgerStore}. */
 final class DiskProofArchive implements ProofArchive {
@@ -39,29 +40,22 @@ final class DiskProofArchive implements ProofArchive {
     assembler = new ProofAssembler(source);
   }
 
-  @Override
-  public BundleStream openBundleStream(long knownEpoch) {
-    checkKnownEpoch(knownEpoch);
-    BundleWriter writer = new BundleWriter(source, knownEpoch);
+  /** Returns a stream for the decisions of rules version 4. */
+  BundleStream openBundleStream(UnaryOperator<List<EpochTransition>> editTransitions) {
+    BundleWriter writer = new BundleWriter(source, editTransitions);
     RecordSelector selector = new RecordSelector(source);
-    return (ledgerIndexes, head, sink) -> {
-      checkArgument(
-          ledgerIndexes.size() <= LedgerArchive.MAX_PAGE_SIZE
-              && Set.copyOf(ledgerIndexes).size() == ledgerIndexes.size(),
-          "ledgerIndexes must be distinct, and at most %s",
-          LedgerArchive.MAX_PAGE_SIZE);
+    return (ledgerIndexes, head, knownEpoch) -> {
+      checkKnownEpoch(knownEpoch);
       EntryReader reader = new EntryReader(store);
       reader.checkHead(head);
-      Iterator<Long> rest = ledgerIndexes.stream().sorted().iterator();
-      while (rest.hasNext()) {
-        // Selections keep their blocks in memory, so scattered decisions take several passes.
-        PageReader pages = new PageReader(store, source, head.header().height());
-        List<RecordSelection> selections = new ArrayList<>();
-        while (rest.hasNext() && pages.getHeldByteCount() < DecodedBlockCache.MAX_BYTE_COUNT) {
-          selections.add(pages.selectRecords(selector, getEntry(reader, rest.next(), head), false));
-        }
-        writer.writeBundles(head, selections).forEach(sink);
-      }
+      PageReader pages = new PageReader(store, source, head.header().height());
+      return writer.writeBundle(
+          head,
+          knownEpoch,
+          Stream.generate(ledgerIndexes::pollFirst)
+              .takeWhile(Objects::nonNull)
+              .map(index -> pages.selectRecords(selector, getEntry(reader, index, head), false))
+              .iterator());
     };
   }
 

@@ -3,7 +3,6 @@ package coop.cirrane.node.storage;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.receipt.ReceiptBundle;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
@@ -21,6 +20,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeSet;
 
 /** Answers the storage requests of peers. What it cannot serve is left out of the response. */
 record HistoryServer(LedgerStorage storage, boolean hasRetention, VerifiedRanges verifiedRanges) {
@@ -52,8 +53,8 @@ record HistoryServer(LedgerStorage storage, boolean hasRetention, VerifiedRanges
                   .orElse(new byte[0]),
               partIndex);
       case HoldingRequest(long fromHeight) -> new HoldingResponse(getArchivedHeight(fromHeight));
-      case ReceiptRequest(Digest proposalId, Head head) ->
-          new ReceiptResponse(findReceipt(proposalId, head));
+      case ReceiptRequest(Digest proposalId, long knownEpoch) ->
+          new ReceiptResponse(encodeReceipt(proposalId, knownEpoch));
     };
   }
 
@@ -110,17 +111,22 @@ record HistoryServer(LedgerStorage storage, boolean hasRetention, VerifiedRanges
             encoding, offset, Math.min(encoding.length, offset + StorageMessage.BLOCK_PART_BYTES)));
   }
 
-  private Optional<ReceiptBundle.Group> findReceipt(Digest proposalId, Head head) {
+  private byte[] encodeReceipt(Digest proposalId, long knownEpoch) {
     LedgerArchive archive = storage.getArchive();
     try {
-      return archive.findDecisionIndex(proposalId).stream()
-          .boxed()
-          .findFirst()
-          .map(
-              ledgerIndex ->
-                  archive.createBundle(List.of(ledgerIndex), head, 0).groups().getFirst());
+      OptionalLong ledgerIndex = archive.findDecisionIndex(proposalId);
+      if (ledgerIndex.isEmpty()) {
+        return new byte[0];
+      }
+      Head head = archive.selectHead(ledgerIndex.getAsLong(), knownEpoch);
+      byte[] bundle =
+          archive
+              .openBundleStream(_ -> List.of())
+              .writeBundle(
+                  new TreeSet<>(List.of(ledgerIndex.getAsLong())), head, head.header().epoch());
+      return bundle.length <= MAX_FRAME_BLOCK_BYTES ? bundle : new byte[0];
     } catch (HistoryUnavailableException | IllegalArgumentException _) {
-      return Optional.empty();
+      return new byte[0];
     }
   }
 }

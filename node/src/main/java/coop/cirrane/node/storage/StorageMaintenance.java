@@ -1,33 +1,20 @@
 package coop.cirrane.node.storage;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
-import coop.cirrane.core.block.EpochTransition;
-import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.receipt.Receipt;
-import coop.cirrane.core.receipt.ReceiptBundle;
-import coop.cirrane.core.receipt.ReceiptVerifier;
-import coop.cirrane.core.receipt.VerificationException;
-import coop.cirrane.core.receipt.VerifiedReceipt;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.archive.LedgerArchive;
-import coop.cirrane.node.rpc.PeerOrder;
-import coop.cirrane.node.storage.StorageMessage.ReceiptRequest;
-import coop.cirrane.node.storage.StorageMessage.ReceiptResponse;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;
@@ -55,24 +42,14 @@ public final class StorageMaintenance implements AutoCloseable {
 
   private static final Duration INDEX_SCRUB_INTERVAL = Duration.ofDays(1);
 
-  /**
-   * A receipt is requested from this many peers at once, in each of {@link #RECEIPT_ROUND_COUNT}
-   * rounds.
-   */
-  private static final int RECEIPT_PEERS_PER_ROUND = 4;
-
-  private static final int RECEIPT_ROUND_COUNT = 3;
-  private static final int MAX_CONCURRENT_FETCH_COUNT = 4;
-
   private final LedgerStorage storage;
-  private final String nodeId;
   private final StoragePeers peers;
   private final Scrubber scrubber;
   private final OrphanGapFetcher orphanGapFetcher;
   private final HistoryHolders holders;
   private final PrunedHistoryMonitor prunedHistoryMonitor;
   private final HistoryPruner pruner;
-  private final ReceiptVerifier verifier;
+  private final ReceiptFetcher receiptFetcher;
   private final Optional<Duration> retention;
 
   @SuppressWarnings("ThreadPriorityCheck") // A scrub reads for seconds, and the replica goes first.
@@ -84,7 +61,6 @@ public final class StorageMaintenance implements AutoCloseable {
               .daemon()
               .factory());
 
-  private final Semaphore fetchPermits = new Semaphore(MAX_CONCURRENT_FETCH_COUNT);
   private volatile long lastLostHeight;
   private volatile long confirmedHeight;
   private long gapQueryEpochNumber;
@@ -104,7 +80,7 @@ public final class StorageMaintenance implements AutoCloseable {
       Optional<Duration> retention,
       BiConsumer<String, Encodable> send) {
     this.storage = storage;
-    this.nodeId = nodeId;
+
     this.retention = retention;
     peers = new StoragePeers(send, new HistoryServer(storage, retention.isPresent()));
     RepairFetcher fetcher = new RepairFetcher(storage, scheme, peers, nodeId);
@@ -113,7 +89,7 @@ public final class StorageMaintenance implements AutoCloseable {
     holders = new HistoryHolders(storage, peers, nodeId);
     prunedHistoryMonitor = new PrunedHistoryMonitor(storage, holders, fetcher);
     pruner = new HistoryPruner(storage, holders);
-    verifier = new ReceiptVerifier(scheme, storage.getLatestEpoch().genesis());
+    receiptFetcher = new ReceiptFetcher(storage, scheme, peers, nodeId);
     lastScrubHeight = storage.getStore().getManifest().tip().height();
     lastLostHeight = scrubber.reportLostFiles();
     // A random start covers the whole ledger even on a node that restarts often.
@@ -246,55 +222,12 @@ public final class StorageMaintenance implements AutoCloseable {
   }
 
   /**
-   * Fetches and verifies a receipt that this node does not hold. Blocks for up to three request
-   * timeouts. An empty result does not prove that the proposal is undecided.
+   * Fetches and verifies what {@link LedgerArchive#createReceipt(long, long)} returns at a node
+   * that holds the entry. Blocks for up to three request timeouts. An empty result does not prove
+   * that the proposal is undecided.
    */
-  public Optional<Receipt> fetchReceipt(Digest proposalId, Head head) {
-    if (!fetchPermits.tryAcquire()) {
-      return Optional.empty();
-    }
-    try {
-      return askPeersForReceipt(proposalId, head);
-    } finally {
-      fetchPermits.release();
-    }
-  }
-
-  private Optional<Receipt> askPeersForReceipt(Digest proposalId, Head head) {
-    List<String> peerIds = PeerOrder.drawPeerIds(storage.getLatestEpoch().snapshot(), nodeId);
-    List<EpochTransition> transitions =
-        storage.getArchive().readTransitions(0, head.header().epoch());
-    for (List<String> round :
-        Iterables.limit(Lists.partition(peerIds, RECEIPT_PEERS_PER_ROUND), RECEIPT_ROUND_COUNT)) {
-      var responses =
-          peers
-              .sendRequests(round, new ReceiptRequest(proposalId, head), ReceiptResponse.class)
-              .iterator();
-      while (responses.hasNext()) {
-        var response = responses.next();
-        Optional<ReceiptBundle.Group> group = response.getValue().flatMap(ReceiptResponse::group);
-        try {
-          if (group.isPresent()) {
-            VerifiedReceipt receipt =
-                verifier
-                    .verify(new ReceiptBundle(transitions, head, List.of(group.get())))
-                    .getFirst();
-            VerificationException.check(
-                receipt.proposalId().equals(proposalId),
-                "it is for proposal %s",
-                receipt.proposalId());
-            return Optional.of(receipt.toReceipt());
-          }
-        } catch (VerificationException e) {
-          LOG.warn(
-              "Peer {} served an invalid receipt for {}: {}",
-              response.getKey(),
-              proposalId,
-              e.getMessage());
-        }
-      }
-    }
-    return Optional.empty();
+  public Optional<Receipt> fetchReceipt(Digest proposalId, long knownEpoch) {
+    return receiptFetcher.fetchReceipt(proposalId, knownEpoch);
   }
 
   Scrubber getScrubber() {

@@ -2,17 +2,15 @@ package coop.cirrane.node.storage;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import coop.cirrane.core.block.Head;
+import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.merkle.MerkleProofs;
-import coop.cirrane.core.receipt.ReceiptBundle;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import java.util.List;
-import java.util.Optional;
 
 /** The messages of the storage channel between peers. A response repeats its request's ID. */
 record StorageMessage(long requestId, Body body) implements Encodable {
@@ -39,8 +37,8 @@ record StorageMessage(long requestId, Body body) implements Encodable {
               throw new DecodingException(
                   "a holding request must name its first height; upgrade the peer");
           case 3 -> new HoldingResponse(reader.readLong());
-          case 4 -> new ReceiptRequest(Digest.read(reader), Head.read(reader));
-          case 5 -> new ReceiptResponse(reader.readOptional(ReceiptBundle.Group::read));
+          case 4 -> new ReceiptRequest(Digest.read(reader), reader.readLong());
+          case 5 -> new ReceiptResponse(reader.readBytes(Message.MAX_BYTE_COUNT));
           case 6 -> new HoldingRequest(reader.readLong());
           case 7 -> new BlockPartResponse(reader.readBytes(BLOCK_PART_BYTES));
           case 8 ->
@@ -66,10 +64,9 @@ record StorageMessage(long requestId, Body body) implements Encodable {
       case BlockPartResponse(byte[] bytes) -> writer.writeByte(7).writeBytes(bytes);
       case HoldingRequest(long fromHeight) -> writer.writeByte(6).writeLong(fromHeight);
       case HoldingResponse(long archivedHeight) -> writer.writeByte(3).writeLong(archivedHeight);
-      case ReceiptRequest(Digest proposalId, Head head) ->
-          writer.writeByte(4).write(proposalId).write(head);
-      case ReceiptResponse(Optional<ReceiptBundle.Group> group) ->
-          writer.writeByte(5).writeOptional(group);
+      case ReceiptRequest(Digest proposalId, long knownEpoch) ->
+          writer.writeByte(4).write(proposalId).writeLong(knownEpoch);
+      case ReceiptResponse(byte[] bundleBytes) -> writer.writeByte(5).writeBytes(bundleBytes);
     }
   }
 
@@ -112,9 +109,11 @@ record StorageMessage(long requestId, Body body) implements Encodable {
    */
   record HoldingResponse(long archivedHeight) implements Body {}
 
-  record ReceiptRequest(Digest proposalId, Head head) implements Request {}
+  /** Asks for a receipt against the last head of its epoch, or of a later {@code knownEpoch}. */
+  record ReceiptRequest(Digest proposalId, long knownEpoch) implements Request {}
 
-  record ReceiptResponse(Optional<ReceiptBundle.Group> group) implements Body {}
+  /** A bundle without transitions, or no bytes if the peer lacks the receipt. */
+  record ReceiptResponse(byte[] bundleBytes) implements Body {}
 
   /**
    * A block with the path from its last entry to its ledger root. The hash chain covers the other

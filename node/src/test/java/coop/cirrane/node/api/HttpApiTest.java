@@ -328,7 +328,7 @@ class HttpApiTest {
         Connection: Upgrade\r
         Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r
         Sec-WebSocket-Version: 13\r
-        Sec-WebSocket-Protocol: cirrane.v1\r
+        Sec-WebSocket-Protocol: cirrane.v3\r
         \r
         """;
     try (Socket socket =
@@ -742,27 +742,27 @@ class HttpApiTest {
   }
 
   @Test
-  void reportsAcceptancesAndWatchedDecisionsOnlyOnStreamsOfVersion2() throws InterruptedException {
+  void reportsAcceptancesAndWatchedDecisions() throws InterruptedException {
     SignedProposal watched = cluster.createProposal("watched", "1");
     SignedProposal unwatched = cluster.createProposal("unwatched", "1");
     SignedProposal submitted = cluster.createProposal("open-submitted", "1");
     FrameListener listener = new FrameListener();
-    FrameListener oldListener = new FrameListener();
+    FrameListener otherListener = new FrameListener();
     try (HttpClient client = HttpClient.newHttpClient()) {
-      WebSocket socket = openStream(client, ApiLimits.SHARING_SUBPROTOCOL, listener);
-      WebSocket oldSocket = openStream(client, ApiLimits.STREAM_SUBPROTOCOL, oldListener);
+      WebSocket socket = openStream(client, ApiLimits.STREAM_SUBPROTOCOL, listener);
+      WebSocket otherSocket = openStream(client, ApiLimits.STREAM_SUBPROTOCOL, otherListener);
       try {
         sendFrame(socket, new StreamFrame.Watch(List.of(unwatched.id(), watched.id())));
         sendFrame(socket, new StreamFrame.Unsubscribe(List.of(unwatched.id())));
         sendFrame(socket, new StreamFrame.Submit(0, List.of(submitted)));
         assertEquals(new StreamFrame.Accepted(List.of(submitted.id())), listener.takeFrame());
 
-        sendFrame(oldSocket, new StreamFrame.Submit(0, List.of(unwatched, watched)));
-        assertEquals(StreamFrame.Receipts.class, oldListener.takeFrame().getClass());
+        sendFrame(otherSocket, new StreamFrame.Submit(0, List.of(unwatched, watched)));
+        assertEquals(StreamFrame.Accepted.class, otherListener.takeFrame().getClass());
         assertEquals(new StreamFrame.Decided(List.of(watched.id())), listener.takeFrame());
       } finally {
         socket.abort();
-        oldSocket.abort();
+        otherSocket.abort();
       }
     }
   }

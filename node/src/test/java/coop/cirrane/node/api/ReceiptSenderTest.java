@@ -8,6 +8,7 @@ import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.receipt.Receipt;
+import coop.cirrane.ledger.archive.BundleStream;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -33,15 +34,16 @@ class ReceiptSenderTest {
     Path file =
         Path.of(System.getProperty("cirrane.root"), "test-vectors/valid/receipt-at-threshold.json");
     var head = Optional.of(Json.readFile(file, Receipt.class).head());
+    BundleStream stream =
+        (indexes, _, _) -> {
+          bundles.add(List.copyOf(indexes));
+          indexes.clear();
+          return new byte[0];
+        };
     LedgerArchive archive =
         Reflection.newProxy(
             LedgerArchive.class,
-            (_, method, arguments) -> {
-              if (method.getName().equals("writeBundle")) {
-                bundles.add(arguments[0]);
-              }
-              return head;
-            });
+            (_, method, _) -> method.getName().equals("openBundleStream") ? stream : head);
     var services =
         new StreamSession.Services(
             archive,
@@ -51,7 +53,8 @@ class ReceiptSenderTest {
             limiter,
             Runnable::run,
             new ApiMetrics(new SimpleMeterRegistry()));
-    sender = new ReceiptSender(services, InetAddress.getLoopbackAddress(), channel, (_, _) -> {});
+    sender =
+        new ReceiptSender(services, InetAddress.getLoopbackAddress(), channel, (_, _) -> {}, false);
     channel.freezeTime();
   }
 

@@ -38,7 +38,7 @@ class StreamSocketTest {
             new FairLimiter<>(1),
             Runnable::run,
             new ApiMetrics(new SimpleMeterRegistry()));
-    StreamSocket socket = new StreamSocket(services, guard, channel);
+    StreamSocket socket = new StreamSocket(services, guard, channel, false);
     channel.pipeline().addLast(socket.new MessageAggregator(), socket);
 
     String framesHex = (sendsFragment ? FIRST_FRAGMENT_HEX : "") + PING_HEX;

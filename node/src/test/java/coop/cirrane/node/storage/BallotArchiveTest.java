@@ -1,7 +1,6 @@
 package coop.cirrane.node.storage;
 
 import static org.junit.jupiter.api.Assertions.assertAll;
-import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -26,7 +25,6 @@ import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.SignerBallots;
 import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
-import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.ledger.archive.BundleTooLargeException;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
@@ -69,20 +67,6 @@ class BallotArchiveTest {
         Stream.generate(() -> chain.createProposal(ProposalType.DISPATCH_RULE, "key", "1"))
             .limit(count)
             .toArray(SignedProposal[]::new));
-  }
-
-  @Test
-  void stripsTheSameProposalsFromADecodedBlockAndFromItsRecord() throws IOException {
-    SampleLedger sample = SampleLedger.createModelled();
-    sample.addRandomBatches(new Random(1), 6, 300);
-    try (LedgerStorage storage = sample.openFilledStorage(directory)) {
-      for (long height = 1; height <= sample.getHeight(); height++) {
-        ArchivedBlock archived = storage.getStore().findArchivedBlock(height).orElseThrow();
-        assertArrayEquals(
-            ArchivedBlock.readBodyWithoutProposals(archived.encode()),
-            archived.block().encodeBodyWithoutProposals());
-      }
-    }
   }
 
   @ParameterizedTest

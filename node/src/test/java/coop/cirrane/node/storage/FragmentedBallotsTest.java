@@ -8,7 +8,7 @@ import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.core.receipt.Receipt;
+import coop.cirrane.core.receipt.LegacyReceipt;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.TestChain;
@@ -100,7 +100,7 @@ class FragmentedBallotsTest {
       Head head = archive.findLatestHead().orElseThrow();
       var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
       long initialByteCount = threads.getCurrentThreadAllocatedBytes();
-      Receipt receipt = archive.createReceipt(700, head, 0);
+      LegacyReceipt receipt = archive.createLegacyReceipt(700, head, 0);
       long byteCount = threads.getCurrentThreadAllocatedBytes() - initialByteCount;
 
       // The batch's 40,960 records take 13 MB.

@@ -92,8 +92,8 @@ class LedgerArchiveTest {
               new StorageMessage.HoldingResponse(7),
               new StorageMessage.BlocksResponse(
                   List.of(new StorageMessage.ProvedBlock(archived, List.of(Digest.ZERO)))),
-              new StorageMessage.ReceiptRequest(Digest.ZERO, head),
-              new StorageMessage.ReceiptResponse(Optional.of(bundle.groups().getFirst())))) {
+              new StorageMessage.ReceiptRequest(Digest.ZERO, 3),
+              new StorageMessage.ReceiptResponse(bundle.encode()))) {
         CodecAssertions.assertMutationsAreRejectedOrCanonical(
             new StorageMessage(seed, body), StorageMessage::read, random, 500);
       }

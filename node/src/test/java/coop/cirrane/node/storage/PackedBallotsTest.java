@@ -1,24 +1,17 @@
 package coop.cirrane.node.storage;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertInstanceOf;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.google.common.reflect.Reflection;
-import coop.cirrane.core.api.ApiLimits;
-import coop.cirrane.core.api.BallotWindow;
-import coop.cirrane.core.api.StreamFrame;
 import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
-import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.receipt.BundleReader;
 import coop.cirrane.core.receipt.ReceiptBundle;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.core.receipt.VerificationException;
@@ -29,10 +22,6 @@ import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.archive.BallotCollector;
 import coop.cirrane.ledger.archive.BlockBallots;
 import coop.cirrane.ledger.archive.LedgerArchive;
-import coop.cirrane.node.api.BundleEncoder;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -42,7 +31,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -58,8 +49,6 @@ class PackedBallotsTest {
   @TempDir private Path directory;
   private final TestNetwork network = TestNetwork.createModelled(20, 18, 16, 14, 12, 10, 10);
   private final Map<Digest, Integer> batchSizes = new LinkedHashMap<>();
-
-  private long timeNs;
 
   private LedgerStorage openStorage() throws IOException {
     return LedgerStorage.open(directory, network.genesis(), network.scheme(), _ -> {});
@@ -123,9 +112,7 @@ class PackedBallotsTest {
                 .toList();
         ReceiptBundle bundle = archive.createBundle(indexes, head, 0);
         assertEquals(indexes.size(), verifier.verify(bundle).size());
-        assertEquals(
-            head.header().timestampMs() - bundle.groups().getFirst().openingHeader().timestampMs(),
-            ReceiptBundle.peekOpenTimeMs(bundle.encode()));
+
         bundlesByIndexes.put(indexes, bundle);
       }
     }
@@ -136,82 +123,10 @@ class PackedBallotsTest {
     }
   }
 
-  static List<VerifiedReceipt> verifyFrame(
-      ReceiptVerifier verifier, BallotWindow window, byte[] frame) {
-    return switch (ByteReader.decode(frame, StreamFrame::read)) {
-      case StreamFrame.SharedReceipts shared -> window.applyFrame(shared).get();
-      case StreamFrame.Receipts receipts ->
-          verifier.verify(ByteReader.decode(receipts.bundleBytes(), ReceiptBundle::read));
-      default -> throw new IllegalArgumentException("expected a frame with receipts");
-    };
-  }
-
-  private static byte[] encodeFrame(BundleEncoder encoder, List<Long> indexes) {
-    ByteBuf frame = encoder.encodeFrame(indexes, 0, ByteBufAllocator.DEFAULT);
-    byte[] bytes = ByteBufUtil.getBytes(frame);
-    frame.release();
-    return bytes;
-  }
-
   private void fillLedger(LedgerStorage storage, SplittableRandom random) {
     TestChain chain = new TestChain(network, storage.getStore());
     for (int count = 0; count < 30; count++) {
       var _ = commitRandomBlock(chain, random);
-    }
-  }
-
-  /** Sends just over 1.5 MB of proofs at once. */
-  private BundleEncoder createBusyEncoder(LedgerArchive archive, boolean allowsSharing) {
-    BundleEncoder encoder = new BundleEncoder(archive, allowsSharing, () -> timeNs);
-    for (int byteCount = 0; byteCount < 1_501_000; ) {
-      byteCount += encodeFrame(encoder, LongStream.range(0, 100).boxed().toList()).length;
-    }
-    return encoder;
-  }
-
-  @ParameterizedTest(name = "seed={0}")
-  @ValueSource(longs = {1, 2})
-  void sharedBlocksGiveTheReceiptsThatProofsGive(long seed) throws IOException {
-    SplittableRandom random = new SplittableRandom(seed);
-    ReceiptVerifier verifier = new ReceiptVerifier(network.scheme(), network.genesis());
-    BallotWindow window = new BallotWindow(verifier);
-    try (LedgerStorage storage = openStorage()) {
-      fillLedger(storage, random);
-      LedgerArchive archive = storage.getArchive();
-      Head head = archive.findLatestHead().orElseThrow();
-      BundleEncoder encoder = createBusyEncoder(archive, true);
-      List<Long> sentHeights = new ArrayList<>();
-      for (int odds : new int[] {1_000, 1_000, 100, 30, 3}) {
-        List<Long> indexes =
-            LongStream.range(0, head.header().ledgerSize())
-                .filter(index -> index == 400 || random.nextInt(odds) == 0)
-                .boxed()
-                .toList();
-        byte[] frame = encodeFrame(encoder, indexes);
-        ((StreamFrame.SharedReceipts) ByteReader.decode(frame, StreamFrame::read))
-            .addedBlocks()
-            .forEach(block -> sentHeights.add(block.height()));
-        List<VerifiedReceipt> receipts = verifyFrame(verifier, window, frame);
-        assertEquals(indexes.size(), receipts.size());
-        for (VerifiedReceipt receipt : receipts) {
-          assertEquals(
-              archive.createReceipt(receipt.entry().index(), head, 0), receipt.toReceipt());
-        }
-      }
-      assertTrue(sentHeights.size() > 20, "shared blocks: " + sentHeights);
-      assertEquals(sentHeights.size(), Set.copyOf(sentHeights).size());
-
-      timeNs += 60_000_000_000L;
-      var last =
-          (StreamFrame.SharedReceipts)
-              ByteReader.decode(encodeFrame(encoder, List.of(0L)), StreamFrame::read);
-      assertEquals(Set.copyOf(sentHeights), Set.copyOf(last.droppedHeights()));
-      assertEquals(1, window.applyFrame(last).get().size());
-      for (BundleEncoder plain : List.of(encoder, createBusyEncoder(archive, false))) {
-        assertInstanceOf(
-            StreamFrame.Receipts.class,
-            ByteReader.decode(encodeFrame(plain, List.of(0L)), StreamFrame::read));
-      }
     }
   }
 
@@ -221,12 +136,12 @@ class PackedBallotsTest {
     ReceiptVerifier verifier = new ReceiptVerifier(network.scheme(), network.genesis());
     try (LedgerStorage storage = openStorage()) {
       fillLedger(storage, random);
+      LedgerArchive archive = storage.getArchive();
       byte[] frame =
-          encodeFrame(createBusyEncoder(storage.getArchive(), true), List.of(0L, 1L, 2L));
-      assertFalse(
-          ((StreamFrame.SharedReceipts) ByteReader.decode(frame, StreamFrame::read))
-              .addedBlocks()
-              .isEmpty());
+          archive
+              .openBundleStream(UnaryOperator.identity())
+              .writeBundle(
+                  new TreeSet<>(List.of(0L, 1L, 2L)), archive.findLatestHead().orElseThrow(), 0);
       List<Entry> expected = storage.getArchive().readEntries(0, 3);
       ReceiptVerifier fileVerifier = new ReceiptVerifier(network.scheme(), network.genesis());
       int refusedCount = 0;
@@ -235,7 +150,7 @@ class PackedBallotsTest {
         altered[random.nextInt(altered.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
         List<VerifiedReceipt> receipts;
         try {
-          receipts = verifyFrame(verifier, new BallotWindow(verifier), altered);
+          receipts = verifier.verify(new BundleReader().readAnyBundle(altered));
         } catch (VerificationException | IllegalArgumentException e) {
           refusedCount++;
           continue;
@@ -248,42 +163,6 @@ class PackedBallotsTest {
       }
       assertTrue(refusedCount > 500, "refused frames: " + refusedCount);
     }
-  }
-
-  @Test
-  void nodeAndClientKeepTheSharedBlocksWithinTheLimit() throws IOException {
-    SplittableRandom random = new SplittableRandom(1);
-    byte[] largeBody = new byte[ApiLimits.MAX_SHARED_BALLOT_BYTES / 8];
-    BallotWindow window =
-        new BallotWindow(new ReceiptVerifier(network.scheme(), network.genesis()));
-    try (LedgerStorage storage = openStorage()) {
-      fillLedger(storage, random);
-      LedgerArchive archive =
-          Reflection.newProxy(
-              LedgerArchive.class,
-              (_, method, arguments) ->
-                  method.getName().equals("readBodyWithoutProposals")
-                      ? largeBody
-                      : method.invoke(storage.getArchive(), arguments));
-      BundleEncoder encoder = createBusyEncoder(archive, true);
-      int droppedCount = 0;
-      for (long index = 0; index + 3 < archive.getLedgerSize(); index += 100) {
-        var frame =
-            (StreamFrame.SharedReceipts)
-                ByteReader.decode(
-                    encodeFrame(encoder, List.of(index, index + 1, index + 2)), StreamFrame::read);
-        var _ = window.applyFrame(frame);
-        droppedCount += frame.droppedHeights().size();
-      }
-      assertTrue(droppedCount > 0);
-    }
-    var oneMore =
-        new StreamFrame.SharedReceipts(
-            List.of(),
-            List.of(new StreamFrame.SharedBlock(999, new byte[1])),
-            List.of(),
-            new byte[0]);
-    assertThrows(IllegalArgumentException.class, () -> window.applyFrame(oneMore));
   }
 
   @Test

@@ -22,6 +22,7 @@ import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.DecidedProposal;
 import coop.cirrane.ledger.archive.ArchivedBlock;
+import coop.cirrane.ledger.archive.BundleStream;
 import coop.cirrane.ledger.archive.Contradiction;
 import coop.cirrane.ledger.archive.EntryDetails;
 import coop.cirrane.ledger.archive.EntryFilter;
@@ -38,9 +39,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -123,13 +126,13 @@ class ProofArchiveTest {
     RandomLedger ledger = RandomLedger.create(4, 100);
     try (LedgerStorage storage = ledger.openStorage(directory)) {
       DecodedBlockCache cache = storage.getStore().getDecodedBlocks();
-      ProofArchive.BundleStream stream = storage.getArchive().getProofs().openBundleStream(0);
+      BundleStream stream = storage.getArchive().openBundleStream(UnaryOperator.identity());
       for (BlockOutcome outcome : ledger.getChain().listOutcomes()) {
         ledger.copyBlocks(storage.getLedger(), outcome.state().height());
         storage.getArchive().prepareReceipts(outcome.state().height());
         Head head = storage.getArchive().findLatestHead().orElseThrow();
         for (DecidedProposal decided : outcome.decisions()) {
-          stream.writeBundles(List.of(decided.entry().index()), head, _ -> {});
+          var _ = stream.writeBundle(new TreeSet<>(List.of(decided.entry().index())), head, 0);
         }
       }
       // A paused test can see blocks expire, but not once per receipt.

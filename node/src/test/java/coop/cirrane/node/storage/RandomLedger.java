@@ -38,6 +38,7 @@ import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.archive.ArchivedBlock;
+import coop.cirrane.ledger.archive.BundleStream;
 import coop.cirrane.ledger.archive.EntryDetails;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.archive.ProofArchive;
@@ -53,12 +54,15 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -362,16 +366,14 @@ public final class RandomLedger {
       counted.add(entry);
     }
     BundleReader reader = new BundleReader();
-    ProofArchive.BundleStream stream = proofs.openBundleStream(0);
+    BundleStream stream = archive.openBundleStream(UnaryOperator.identity());
     List<Entry> bundled = new ArrayList<>();
     for (List<Long> indexes : Lists.partition(counted.stream().map(Entry::index).toList(), 100)) {
-      stream.writeBundles(
-          indexes,
-          head,
-          bundle ->
-              verifier
-                  .verify(reader.readBundle(bundle))
-                  .forEach(item -> bundled.add(item.entry())));
+      for (NavigableSet<Long> rest = new TreeSet<>(indexes); !rest.isEmpty(); ) {
+        verifier
+            .verify(reader.readBundle(stream.writeBundle(rest, head, 0)))
+            .forEach(item -> bundled.add(item.entry()));
+      }
     }
     assertEquals(counted.size(), bundled.size());
     assertEquals(counted, Set.copyOf(bundled));

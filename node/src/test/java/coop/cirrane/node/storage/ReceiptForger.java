@@ -15,7 +15,7 @@ import coop.cirrane.core.merkle.MerkleHashes;
 import coop.cirrane.core.merkle.MerkleTree;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.core.receipt.Receipt;
+import coop.cirrane.core.receipt.LegacyReceipt;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.ledger.TestChain;
@@ -37,7 +37,7 @@ record ReceiptForger(TestNetwork network) {
   static final long DEADLINE_MS = TestChain.START_TIME_MS + 60_000;
 
   /** {@code choicesByNode} has one character per node index. The entry is dated at the deadline. */
-  Receipt createReceipt(
+  LegacyReceipt createReceipt(
       String type,
       Outcome outcome,
       String choicesByNode,
@@ -84,16 +84,16 @@ record ReceiptForger(TestNetwork network) {
                 outcome == Outcome.PASSED ? 1 : 0,
                 Collections.nCopies(
                     outcome == Outcome.PASSED ? proposal.proposal().changeCount() - 1 : 0, 1L)));
-    return new Receipt(
+    return new LegacyReceipt(
         proposal, opening, List.of(), records, entry, List.of(), signHead(entry), List.of());
   }
 
-  Receipt createReceipt(String type, Outcome outcome, String choicesByNode) {
+  LegacyReceipt createReceipt(String type, Outcome outcome, String choicesByNode) {
     return createReceipt(type, outcome, choicesByNode, UnaryOperator.identity());
   }
 
   /** Returns a receipt of a passed proposal with one change per type, each of its own key. */
-  Receipt createExtendedReceipt(
+  LegacyReceipt createExtendedReceipt(
       String choicesByNode, String rationale, OptionalLong effectiveMs, String... types) {
     List<KeyChange> changes =
         IntStream.range(0, types.length)
@@ -107,7 +107,7 @@ record ReceiptForger(TestNetwork network) {
   }
 
   /** Returns a passed receipt for position 2 of 12, whose first two ballots are leaves. */
-  Receipt createLeafReceipt() {
+  LegacyReceipt createLeafReceipt() {
     Epoch epoch = Epoch.createFirst(network.genesis());
     SignedProposal proposal =
         network.createProposal(ProposalType.DISPATCH_RULE, "key", "1", DEADLINE_MS);
@@ -137,7 +137,7 @@ record ReceiptForger(TestNetwork network) {
                 0,
                 0,
                 1));
-    return new Receipt(
+    return new LegacyReceipt(
         proposal,
         opening,
         batch.proveInclusion(2),

@@ -15,6 +15,7 @@ import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.receipt.LegacyReceipt;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.crypto.NativeSignatureScheme;
@@ -74,9 +75,9 @@ class ReleasedClusterTest {
     }
     assertEquals(OptionalLong.of(entry.index()), archive.findDecisionIndex(saved.proposal().id()));
     Head head = isBehind ? archive.findLatestHead().orElseThrow() : saved.head();
-    Receipt rebuilt = archive.createReceipt(entry.index(), head, 0);
+    LegacyReceipt rebuilt = archive.createLegacyReceipt(entry.index(), head, 0);
     assertEquals(entry, verifier.verify(rebuilt).entry());
-    assertEquals(saved.ballots(), rebuilt.ballots());
+    assertEquals(((LegacyReceipt) saved).ballots(), rebuilt.ballots());
   }
 
   @ParameterizedTest(name = "commit={0}")

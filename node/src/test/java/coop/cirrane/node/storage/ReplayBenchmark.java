@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.management.ThreadMXBean;
-import coop.cirrane.core.api.BallotWindow;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
@@ -13,6 +12,7 @@ import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.receipt.BundleReader;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.crypto.ModelledSignatureScheme;
 import coop.cirrane.ledger.BlockBuilder;
@@ -20,11 +20,8 @@ import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.TestNetwork;
+import coop.cirrane.ledger.archive.BundleStream;
 import coop.cirrane.ledger.archive.LedgerArchive;
-import coop.cirrane.node.api.BundleEncoder;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBufUtil;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -41,8 +38,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -80,8 +80,8 @@ class ReplayBenchmark {
   private final TestNetwork network = PeakChain.createNetwork();
   private final ReceiptVerifier verifier = new ReceiptVerifier(network.scheme(), network.genesis());
   private final SplittableRandom random = new SplittableRandom(1);
-  private final BallotWindow window = new BallotWindow(verifier);
-  private BundleEncoder encoder;
+  private final BundleReader reader = new BundleReader();
+  private BundleStream bundles;
   private long sentByteCount;
   private long stageStartNs;
   private long stageStartByteCount;
@@ -104,11 +104,7 @@ class ReplayBenchmark {
     try (LedgerStorage storage = openStorage(directory.resolve("follower"));
         var input = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
       Deque<Pending> pending = new ArrayDeque<>();
-      encoder =
-          new BundleEncoder(
-              storage.getArchive(),
-              !Boolean.getBoolean("cirrane.sendsProofs"),
-              () -> 1_000_000 * storage.getLedger().getFinalizedState().timestampMs());
+      bundles = storage.getArchive().openBundleStream(UnaryOperator.identity());
       replayBlocks(storage, input, pending, warmUpCount);
       totals.clear();
       sentByteCount = 0;
@@ -177,9 +173,7 @@ class ReplayBenchmark {
     if (DECISIONS_PER_RECEIPT == 0) {
       return;
     }
-    if (!encoder.isSharing()) {
-      archive.prepareReceipts(committed.head.header().height());
-    }
+    archive.prepareReceipts(committed.head.header().height());
     endStage("prepare_receipts");
     List<Long> indexes =
         committed.block.entries().stream()
@@ -188,13 +182,15 @@ class ReplayBenchmark {
             .toList();
     if (!indexes.isEmpty()) {
       startStage();
-      ByteBuf frame = encoder.encodeFrame(indexes, 0, ByteBufAllocator.DEFAULT);
-      endStage("bundle");
-      byte[] bytes = ByteBufUtil.getBytes(frame);
-      frame.release();
-      sentByteCount += bytes.length;
-      assertEquals(indexes.size(), PackedBallotsTest.verifyFrame(verifier, window, bytes).size());
-      endStage("client");
+      for (NavigableSet<Long> rest = new TreeSet<>(indexes); !rest.isEmpty(); ) {
+        int previousCount = rest.size();
+        byte[] bytes = bundles.writeBundle(rest, archive.findLatestHead().orElseThrow(), 0);
+        endStage("bundle");
+        sentByteCount += bytes.length;
+        assertEquals(
+            previousCount - rest.size(), verifier.verify(reader.readAnyBundle(bytes)).size());
+        endStage("client");
+      }
     }
   }
 

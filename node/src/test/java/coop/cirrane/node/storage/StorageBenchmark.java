@@ -13,7 +13,7 @@ import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.json.Json;
-import coop.cirrane.core.receipt.Receipt;
+import coop.cirrane.core.receipt.LegacyReceipt;
 import coop.cirrane.core.receipt.ReceiptBundle;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.crypto.NativeSignatureScheme;
@@ -170,8 +170,8 @@ final class StorageBenchmark {
     List<Long> latenciesNs = new ArrayList<>();
     for (String id : Files.readAllLines(idFile)) {
       long startNs = System.nanoTime();
-      Receipt receipt =
-          archive.createReceipt(
+      LegacyReceipt receipt =
+          archive.createLegacyReceipt(
               archive.findDecisionIndex(Digest.fromHex(id)).orElseThrow(), head, 0);
       latenciesNs.add(System.nanoTime() - startNs);
       checkState(verifier.verify(receipt).proposalId().toHex().equals(id));
@@ -213,8 +213,8 @@ final class StorageBenchmark {
     LedgerArchive archive = storage.getArchive();
     chain.extendTo(archive.getLedgerSize() + 10_000, 3_000, () -> {});
     for (Epoch trusted : List.of(Epoch.createFirst(keys.genesis()), storage.getLatestEpoch())) {
-      Receipt receipt =
-          archive.createReceipt(
+      LegacyReceipt receipt =
+          archive.createLegacyReceipt(
               archive.getLedgerSize() - 5_000,
               archive.findLatestHead().orElseThrow(),
               trusted.number());
@@ -224,7 +224,7 @@ final class StorageBenchmark {
       List<Long> latenciesNs = new ArrayList<>();
       for (int round = 0; round < (trusted.number() == 0 ? 3 : 200); round++) {
         long startNs = System.nanoTime();
-        new ReceiptVerifier(SCHEME, trusted).verify(Json.parse(json, Receipt.class));
+        new ReceiptVerifier(SCHEME, trusted).verify(Json.parse(json, LegacyReceipt.class));
         latenciesNs.add(System.nanoTime() - startNs);
       }
       printLatencies(

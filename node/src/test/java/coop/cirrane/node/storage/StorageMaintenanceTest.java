@@ -430,24 +430,19 @@ class StorageMaintenanceTest {
     assertEquals(Set.of(), storage.getStore().getBlocks().getDamagedHeights());
     LedgerArchive archive = storage.getArchive();
     Digest proposalId = sample.proposalsByName().get("unanimous").id();
-    Head head = archive.findLatestHead().orElseThrow();
+    Head head = peerStorage.getArchive().selectHead(0, 0);
     assertEquals(OptionalLong.empty(), archive.findDecisionIndex(proposalId));
     assertThrows(
         HistoryUnavailableException.class, () -> archive.listEntries(EntryFilter.OFFENSES, 0, 1));
     assertEquals(
         Optional.of(peerStorage.getArchive().createReceipt(0, head, 0)),
-        maintenance.fetchReceipt(proposalId, head));
+        maintenance.fetchReceipt(proposalId, 0));
 
     editResponse =
         _ ->
             new StorageMessage.ReceiptResponse(
-                Optional.of(
-                    peerStorage
-                        .getArchive()
-                        .createBundle(List.of(1L), head, 0)
-                        .groups()
-                        .getFirst()));
-    assertEquals(Optional.empty(), maintenance.fetchReceipt(proposalId, head));
+                peerStorage.getArchive().createBundle(List.of(1L), head, 0).encode());
+    assertEquals(Optional.empty(), maintenance.fetchReceipt(proposalId, 0));
   }
 
   @Test

@@ -23,7 +23,7 @@ import coop.cirrane.core.proposal.MemberSignature;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.EpochChain;
 import coop.cirrane.core.receipt.EvidenceProof;
-import coop.cirrane.core.receipt.Receipt;
+import coop.cirrane.core.receipt.LegacyReceipt;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.crypto.Ed25519EdgeCases;
 import coop.cirrane.ledger.TestChain;
@@ -82,7 +82,7 @@ final class TestVectorGenerator {
         "later-head",
         true,
         "a decision of epoch 0 against a head of epoch 2",
-        archive.createReceipt(0, latestHead, 0));
+        archive.createLegacyReceipt(0, latestHead, 0));
     addThresholdCases();
     addDeadlineCases();
     addFinalizationCases();
@@ -99,10 +99,10 @@ final class TestVectorGenerator {
     return contentsByFile;
   }
 
-  private Receipt getReceipt(String name) {
+  private LegacyReceipt getReceipt(String name) {
     long ledgerIndex =
         archive.findDecisionIndex(sample.proposalsByName().get(name).id()).orElseThrow();
-    return archive.createReceipt(
+    return archive.createLegacyReceipt(
         ledgerIndex,
         new EntryReader(storage.getStore()).getBlockOfEntry(ledgerIndex).head().orElseThrow(),
         0);
@@ -194,7 +194,7 @@ final class TestVectorGenerator {
                         1,
                         List.of(),
                         Ed25519EdgeCases.addGroupOrder(signed.signature().signature())))));
-    Receipt dissent = forger.createReceipt(dispatch, Outcome.PASSED, "yyyn---");
+    LegacyReceipt dissent = forger.createReceipt(dispatch, Outcome.PASSED, "yyyn---");
     Entry.Decision decision = (Entry.Decision) dissent.entry().content();
     Entry inflated =
         new Entry(
@@ -243,10 +243,10 @@ final class TestVectorGenerator {
     String dispatch = ProposalType.DISPATCH_RULE;
     String tariff = ProposalType.TARIFF_PARAMETER;
     OptionalLong none = OptionalLong.empty();
-    Receipt several =
+    LegacyReceipt several =
         forger.createExtendedReceipt(
             "yyyyy--", "süd", OptionalLong.of(0), dispatch, tariff, dispatch);
-    Receipt explained = forger.createExtendedReceipt("yyyy---", "why", none, dispatch);
+    LegacyReceipt explained = forger.createExtendedReceipt("yyyy---", "why", none, dispatch);
     addCase(
         "receipt", "several-changes", true, "yes 76 of 101 at the highest threshold, 75%", several);
     addCase("receipt", "rationale", true, "one change with a rationale", explained);
@@ -310,7 +310,7 @@ final class TestVectorGenerator {
   }
 
   private void addFinalizationCases() {
-    Receipt receipt = getReceipt("unanimous");
+    LegacyReceipt receipt = getReceipt("unanimous");
     ObjectNode atQuorum =
         toTree(receipt)
             .set(
@@ -383,7 +383,7 @@ final class TestVectorGenerator {
   }
 
   private void addBallotCases() {
-    Receipt receipt = getReceipt("at-threshold");
+    LegacyReceipt receipt = getReceipt("at-threshold");
     Epoch epoch = Epoch.createFirst(sample.genesis());
     addEdit(
         "receipt",
@@ -426,7 +426,7 @@ final class TestVectorGenerator {
         tree ->
             tree.withObject("/ballots/1")
                 .put("signature", Ed25519EdgeCases.addGroupOrder(single.signature()).toHex()));
-    Receipt carried = getReceipt("carried-over");
+    LegacyReceipt carried = getReceipt("carried-over");
     addEdit(
         "receipt",
         "old-epoch-ballot",
@@ -451,7 +451,7 @@ final class TestVectorGenerator {
   }
 
   private void addLeafCases() {
-    Receipt receipt = forger.createLeafReceipt();
+    LegacyReceipt receipt = forger.createLeafReceipt();
     addCase("receipt", "leaves", true, "sparse and dense leaves beside a sheet", receipt);
     addEdit(
         "receipt",
@@ -523,7 +523,7 @@ final class TestVectorGenerator {
   }
 
   private void addSyntaxCases() {
-    Receipt receipt = getReceipt("unanimous");
+    LegacyReceipt receipt = getReceipt("unanimous");
     addEdit("receipt", "version-2", "an unknown version", receipt, tree -> tree.put("version", 2));
     addEdit(
         "receipt",
@@ -745,7 +745,7 @@ final class TestVectorGenerator {
 
   /** Returns the intermediate values of the receipt "unanimous", for debugging a verifier. */
   private Map<String, String> createEncodings() {
-    Receipt receipt = getReceipt("unanimous");
+    LegacyReceipt receipt = getReceipt("unanimous");
     Genesis genesis = sample.genesis();
     EpochId epochId = Epoch.createFirst(genesis).id();
     Map<String, byte[]> encodings = new LinkedHashMap<>();
@@ -760,7 +760,7 @@ final class TestVectorGenerator {
     encodings.put(
         "sheet_message",
         receipt.ballots().getFirst().toSignedBytes(epochId, receipt.openingHeader().computeHash()));
-    Receipt withLeaves = forger.createLeafReceipt();
+    LegacyReceipt withLeaves = forger.createLeafReceipt();
     Digest leafOpeningHash = withLeaves.openingHeader().computeHash();
     for (int index = 0; index < 2; index++) {
       LeafProof leaf = (LeafProof) withLeaves.ballots().get(index);

@@ -25,7 +25,7 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.EpochChain;
 import coop.cirrane.core.receipt.EvidenceProof;
 import coop.cirrane.core.receipt.LateBallot;
-import coop.cirrane.core.receipt.Receipt;
+import coop.cirrane.core.receipt.LegacyReceipt;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
@@ -261,10 +261,10 @@ final class UpgradeVectorGenerator {
     }
   }
 
-  private Receipt getReceipt(SignedProposal proposal) {
+  private LegacyReceipt getReceipt(SignedProposal proposal) {
     copyBlocksToStorage();
     LedgerArchive archive = storage.getArchive();
-    return archive.createReceipt(
+    return archive.createLegacyReceipt(
         archive.findDecisionIndex(proposal.id()).orElseThrow(), getHead(), 0);
   }
 

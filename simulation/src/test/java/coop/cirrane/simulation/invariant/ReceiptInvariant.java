@@ -4,7 +4,7 @@ import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.entry.Entry;
-import coop.cirrane.core.receipt.Receipt;
+import coop.cirrane.core.receipt.LegacyReceipt;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.core.receipt.VerificationException;
 import coop.cirrane.core.receipt.VerifiedReceipt;
@@ -73,7 +73,7 @@ public final class ReceiptInvariant {
       if (archive.readEntries(index, 1).getFirst().content() instanceof Entry.Decision decision) {
         try {
           long initialReadCount = storage.getStore().getBallotBlockReadCount();
-          Receipt receipt = archive.createReceipt(index, head, 0);
+          LegacyReceipt receipt = archive.createLegacyReceipt(index, head, 0);
           long readCount = storage.getStore().getBallotBlockReadCount() - initialReadCount;
           VerifiedReceipt verified = verifier.verify(receipt);
           // However many records a batch has, a node adds at most one block and one proof.
