@@ -142,7 +142,7 @@ public final class CirraneNode implements AutoCloseable {
             config.signer() == null
                 ? new LocalSigner(
                     genesis, scheme, SigningKeys.read(config.signingKeyFile()), directory)
-                : RemoteSigner.connect(config.signer(), tlsKey, genesis.ledgerId(), this::fail));
+                : RemoteSigner.connect(config.signer(), tlsKey, genesis, this::fail));
     identity =
         new NodeIdentity(
             config.nodeId(), signer.getEd25519Key(), signer.getBlsKey(), tlsKey.computeKeyHash());

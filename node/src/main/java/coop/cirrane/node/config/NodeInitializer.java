@@ -2,7 +2,7 @@ package coop.cirrane.node.config;
 
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.node.disk.DataDirectory;
-import coop.cirrane.node.disk.FileSigningJournal;
+import coop.cirrane.node.disk.SharedSigningJournal;
 import java.io.IOException;
 import java.nio.file.Path;
 
@@ -61,7 +61,7 @@ public final class NodeInitializer {
   /** Writes an empty journal. This is safe only for keys that have never signed. */
   public static void createJournal(Path dataDirectory) throws IOException {
     try (DataDirectory directory = DataDirectory.lock(dataDirectory)) {
-      FileSigningJournal.create(directory.getJournalFile());
+      SharedSigningJournal.create(directory.getJournalFile());
     }
   }
 }

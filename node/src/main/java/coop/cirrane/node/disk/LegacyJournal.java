@@ -3,7 +3,6 @@ package coop.cirrane.node.disk;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Bytes;
-import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.DecodingException;
 import java.io.IOException;
@@ -40,12 +39,6 @@ final class LegacyJournal {
     return file.resolveSibling(file.getFileName() + ".doublewrite");
   }
 
-  static List<JournalRecord> readFile(Path file) throws IOException {
-    List<JournalRecord> records = new ArrayList<>();
-    streamFile(file, reader -> records.add(JournalRecord.read(reader)));
-    return records;
-  }
-
   /**
    * Calls {@code readRecord} once per record before any torn tail, and holds no whole line in
    * memory. It completes a torn append from the {@link DoublewriteRecord}, and throws if that is
@@ -79,14 +72,8 @@ final class LegacyJournal {
     return value == '\n' || (value >= '0' && value <= '9') || (value >= 'a' && value <= 'f');
   }
 
-  /** Returns the records before any torn tail, or throws {@link DecodingException} if corrupt. */
-  static List<JournalRecord> decodeFile(byte[] content) {
-    List<JournalRecord> records = new ArrayList<>();
-    decodeContent(JournalContent.wrap(content), reader -> records.add(JournalRecord.read(reader)));
-    return records;
-  }
-
-  private static void decodeContent(JournalContent content, Consumer<ByteReader> readRecord) {
+  /** Like {@link #streamFile}, for content that needs no repair. */
+  static void decodeContent(JournalContent content, Consumer<ByteReader> readRecord) {
     int versionLength = (int) Math.min(VERSION_LINE.length(), content.length());
     String version = new String(content.readRange(0, versionLength), StandardCharsets.ISO_8859_1);
     if (!version.equals(VERSION_LINE) && !version.equals(FIRST_VERSION_LINE)) {

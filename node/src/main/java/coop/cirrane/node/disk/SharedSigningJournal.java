@@ -1,6 +1,5 @@
 package coop.cirrane.node.disk;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -16,6 +15,7 @@ import coop.cirrane.core.codec.Encodable;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -63,6 +64,24 @@ public final class SharedSigningJournal implements BallotJournal, Closeable {
   public SharedSigningJournal(Path file, Consumer<Map<Digest, ChoiceVector>> storeCarriedChoices) {
     this.file = file;
     this.storeCarriedChoices = storeCarriedChoices;
+  }
+
+  /** Writes the journal of a key that has never signed. */
+  public static void create(Path file) throws IOException {
+    if (Files.exists(file)) {
+      throw new FileAlreadyExistsException(file.toString());
+    }
+    Files.deleteIfExists(LegacyJournal.getDoublewritePath(file));
+    AppendLog.create(file, JournalRecord.NEW_JOURNAL).close();
+  }
+
+  /** Returns whether the file has a readable record that a new journal lacks. Writes nothing. */
+  public static boolean hasSigned(Path file) throws IOException {
+    AtomicBoolean hasChoices = new AtomicBoolean();
+    try (SharedSigningJournal journal = new SharedSigningJournal(file, _ -> hasChoices.set(true))) {
+      journal.replay(_ -> hasChoices.set(true));
+      return hasChoices.get() || !JournalRecord.NEW_JOURNAL.containsAll(journal.voteRecords);
+    }
   }
 
   /** Returns the choices of both vectors. Those of {@code earlier} stand. */
@@ -191,15 +210,6 @@ public final class SharedSigningJournal implements BallotJournal, Closeable {
 
     @Override
     public void append(List<JournalRecord> records) {
-      for (JournalRecord record : records) {
-        // The next start would move any other record out of the vote signer's reach.
-        checkArgument(
-            record instanceof JournalRecord.Floor
-                || record instanceof JournalRecord.SignedVote
-                || record instanceof JournalRecord.Stale,
-            "a shared journal takes no ballot of rules versions 1 to 3, got %s",
-            record);
-      }
       voteRecords.addAll(records);
       unsyncedRecords.addAll(records);
     }

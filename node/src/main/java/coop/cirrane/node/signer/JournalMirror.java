@@ -18,8 +18,9 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * What a separate signer's journal must hold. It applies each request to a {@link Signer} that has
- * neither keys nor a disk, so that the node can tell a restarted signer from a rolled-back one.
+ * The votes that a separate signer's journal must hold. It applies each request to a {@link Signer}
+ * that has neither keys nor a disk, so that the node can tell a restarted signer from a rolled-back
+ * one. Choices need no mirror, because a started signer signs none before a new fence.
  */
 final class JournalMirror {
   private record KeylessEd25519Signer(Ed25519PublicKey publicKey) implements Ed25519Signer {
@@ -67,12 +68,12 @@ final class JournalMirror {
   private final Signer signer;
   private Optional<SigningRequest> forceRequest = Optional.empty();
 
-  JournalMirror(SignerChannel.Greeting greeting) {
+  JournalMirror(SignerProtocol.Greeting greeting, List<JournalRecord> records) {
     signer =
         new Signer(
             new KeylessEd25519Signer(greeting.ed25519Key()),
             new KeylessBlsSigner(greeting.blsKey()),
-            new UnwrittenJournal(greeting.records()));
+            new UnwrittenJournal(records));
   }
 
   void applyRequests(List<SigningRequest> requests) {

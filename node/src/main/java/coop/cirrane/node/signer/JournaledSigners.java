@@ -2,6 +2,7 @@ package coop.cirrane.node.signer;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import coop.cirrane.consensus.ballotsigning.BallotJournalRecord;
 import coop.cirrane.consensus.ballotsigning.BallotRequest;
 import coop.cirrane.consensus.ballotsigning.BallotResult;
 import coop.cirrane.consensus.ballotsigning.BallotSigner;
@@ -17,13 +18,15 @@ import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.node.disk.SharedSigningJournal;
 import coop.cirrane.node.runtime.Resources;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The vote signer and the ballot signer of rules version 4, over one journal. A node and a separate
- * signer use the same class. One thread owns an instance.
+ * The vote signer and the ballot signer, over one journal. A node and a separate signer use the
+ * same class. One thread owns an instance.
  */
 public final class JournaledSigners implements AutoCloseable {
   /** One result per request, in order. */
@@ -54,7 +57,8 @@ public final class JournaledSigners implements AutoCloseable {
       throws IOException {
     try {
       RocksChoiceStore store = resources.add(new RocksChoiceStore(choiceDirectory));
-      journal = resources.add(new SharedSigningJournal(journalFile, store::addCarriedChoices));
+      store.bindLedger(genesis.ledgerId());
+      journal = resources.add(createJournal(journalFile, store));
       ballotSigner =
           new BallotSigner(
               genesis, scheme, ed25519Key, blsKey, JournaledSigners::drawNonce, journal, store);
@@ -65,6 +69,24 @@ public final class JournaledSigners implements AutoCloseable {
       resources.close();
       throw e;
     }
+  }
+
+  /** Does the slow part of a first start, which needs no genesis. */
+  static void convertJournal(Path journalFile, Path choiceDirectory) throws IOException {
+    try (RocksChoiceStore store = new RocksChoiceStore(choiceDirectory);
+        SharedSigningJournal journal = createJournal(journalFile, store)) {
+      List<BallotJournalRecord> records = new ArrayList<>();
+      journal.replay(records::add);
+      journal.replace(records);
+    }
+  }
+
+  private static SharedSigningJournal createJournal(Path file, RocksChoiceStore store) {
+    // Carried choices name no voter, so without their journal they can be those of another node.
+    if (Files.notExists(file)) {
+      store.deleteCarriedChoices();
+    }
+    return new SharedSigningJournal(file, store::addCarriedChoices);
   }
 
   private static Digest drawNonce() {

@@ -3,7 +3,6 @@ package coop.cirrane.node.signer;
 import coop.cirrane.consensus.ballotsigning.BallotRequest;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningRequest;
-import coop.cirrane.consensus.signing.SigningResult;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.crypto.BlsPrivateKey;
 import coop.cirrane.crypto.BlsPublicKey;
@@ -50,11 +49,6 @@ public final class LocalSigner implements SigningService {
   @Override
   public List<JournalRecord> getRecords() {
     return signers.getVoteRecords();
-  }
-
-  @Override
-  public List<SigningResult> process(List<SigningRequest> requests) {
-    return process(requests, List.of()).votes();
   }
 
   @Override

@@ -5,35 +5,45 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.io.Closeables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import coop.cirrane.consensus.ballotsigning.BallotRequest;
+import coop.cirrane.consensus.ballotsigning.BallotResult;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.signing.SigningResult;
 import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.crypto.BlsPublicKey;
 import coop.cirrane.crypto.Ed25519PublicKey;
 import coop.cirrane.node.config.Addresses;
 import coop.cirrane.node.config.RemoteSignerConfig;
 import coop.cirrane.node.config.TlsKey;
+import coop.cirrane.node.signer.JournaledSigners.Results;
+import coop.cirrane.node.signer.SignerProtocol.Batch;
+import coop.cirrane.node.signer.SignerProtocol.GenesisMessage;
+import coop.cirrane.node.signer.SignerProtocol.Greeting;
+import coop.cirrane.node.signer.SignerProtocol.Reply;
+import coop.cirrane.node.signer.SignerProtocol.VoteRecords;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The node's end of the channel to a signer process. After a lost connection it reconnects and
- * repeats the unanswered requests, but only if the signer's journal is the expected one. Any other
- * journal needs the recovery at a node's start.
+ * repeats the unanswered requests, but only if the signer's journal has the expected votes. Any
+ * other journal needs the recovery at a node's start. A restarted signer refuses ballots with
+ * {@code NO_FENCE}, upon which the replica commits a new fence.
  */
 public final class RemoteSigner implements SigningService {
   private static final Logger LOG = LoggerFactory.getLogger(RemoteSigner.class);
@@ -56,41 +66,40 @@ public final class RemoteSigner implements SigningService {
             Duration.ofMinutes(10));
   }
 
-  private record Session(SignerChannel channel, SignerChannel.Greeting greeting) {}
+  private record Session(SignerChannel channel, Greeting greeting, List<JournalRecord> records) {}
 
   private final String address;
   private final SSLContext tlsContext;
-  private final Digest ledgerId;
+  private final Genesis genesis;
   private final Timeouts timeouts;
-  private final SignerChannel.Greeting firstGreeting;
+  private final Session firstSession;
   private final JournalMirror mirror;
   private final CountDownLatch closeSignal = new CountDownLatch(1);
   private volatile SignerChannel channel;
   private volatile boolean isConnected = true;
 
-  private RemoteSigner(String address, SSLContext tlsContext, Digest ledgerId, Timeouts timeouts)
+  private RemoteSigner(String address, SSLContext tlsContext, Genesis genesis, Timeouts timeouts)
       throws IOException {
     this.address = address;
     this.tlsContext = tlsContext;
-    this.ledgerId = ledgerId;
+    this.genesis = genesis;
     this.timeouts = timeouts;
-    Session session = openFirstSession();
-    channel = session.channel();
-    firstGreeting = session.greeting();
-    mirror = new JournalMirror(firstGreeting);
+    firstSession = openFirstSession();
+    channel = firstSession.channel();
+    mirror = new JournalMirror(firstSession.greeting(), firstSession.records());
   }
 
   /** {@code onFailure} gets the error of an idle probe, after which the signer is unusable. */
   public static RemoteSigner connect(
-      RemoteSignerConfig config, TlsKey nodeKey, Digest ledgerId, Consumer<Throwable> onFailure)
+      RemoteSignerConfig config, TlsKey nodeKey, Genesis genesis, Consumer<Throwable> onFailure)
       throws IOException {
-    return connect(config, nodeKey, ledgerId, Timeouts.DEFAULT, onFailure);
+    return connect(config, nodeKey, genesis, Timeouts.DEFAULT, onFailure);
   }
 
   static RemoteSigner connect(
       RemoteSignerConfig config,
       TlsKey nodeKey,
-      Digest ledgerId,
+      Genesis genesis,
       Timeouts timeouts,
       Consumer<Throwable> onFailure)
       throws IOException {
@@ -98,7 +107,7 @@ public final class RemoteSigner implements SigningService {
         new RemoteSigner(
             config.address(),
             SignerChannel.createContext(nodeKey, config.tlsKeyHash()),
-            ledgerId,
+            genesis,
             timeouts);
     Thread.ofPlatform().name("signer-probe").daemon().start(() -> signer.runProbes(onFailure));
     return signer;
@@ -127,7 +136,8 @@ public final class RemoteSigner implements SigningService {
       socket.connect(Addresses.resolve(address), timeoutMs);
       socket.setSoTimeout(timeoutMs);
       SignerChannel opened = new SignerChannel(tlsContext, socket, true);
-      SignerChannel.Greeting greeting = opened.receiveGreeting();
+      Greeting greeting = opened.receive(Greeting::read);
+      Digest ledgerId = genesis.ledgerId();
       Digest journalLedgerId = greeting.ledgerId().orElse(ledgerId);
       checkArgument(
           journalLedgerId.equals(ledgerId),
@@ -135,8 +145,8 @@ public final class RemoteSigner implements SigningService {
           address,
           journalLedgerId,
           ledgerId);
-      opened.send(ledgerId);
-      return new Session(opened, greeting);
+      opened.send(new GenesisMessage(genesis));
+      return new Session(opened, greeting, opened.receive(VoteRecords::read).records());
     } catch (IOException | RuntimeException e) {
       Closeables.close(socket, /* swallowIOException= */ true);
       throw e;
@@ -146,7 +156,7 @@ public final class RemoteSigner implements SigningService {
   private void runProbes(Consumer<Throwable> onFailure) {
     try {
       while (!waitForClose(timeouts.probeInterval())) {
-        process(List.of());
+        var _ = processBatch(Batch.EMPTY);
       }
     } catch (IOException | RuntimeException e) {
       if (!waitForClose(Duration.ZERO)) {
@@ -157,17 +167,17 @@ public final class RemoteSigner implements SigningService {
 
   @Override
   public Ed25519PublicKey getEd25519Key() {
-    return firstGreeting.ed25519Key();
+    return firstSession.greeting().ed25519Key();
   }
 
   @Override
   public BlsPublicKey getBlsKey() {
-    return firstGreeting.blsKey();
+    return firstSession.greeting().blsKey();
   }
 
   @Override
   public List<JournalRecord> getRecords() {
-    return firstGreeting.records();
+    return firstSession.records();
   }
 
   @Override
@@ -176,32 +186,42 @@ public final class RemoteSigner implements SigningService {
   }
 
   @Override
-  public synchronized List<SigningResult> process(List<SigningRequest> requests)
+  public Results process(List<SigningRequest> voteRequests, List<BallotRequest> ballotRequests)
       throws IOException {
+    List<SigningResult> votes = new ArrayList<>();
+    List<BallotResult> ballots = new ArrayList<>();
+    for (Batch batch : Batch.splitRequests(voteRequests, ballotRequests)) {
+      Results results = processBatch(batch);
+      votes.addAll(results.votes());
+      ballots.addAll(results.ballots());
+    }
+    return new Results(votes, ballots);
+  }
+
+  private synchronized Results processBatch(Batch batch) throws IOException {
     if (!isConnected) {
       throw new IOException("the connection to the signer at " + address + " has ended");
     }
     try {
-      List<SigningResult> results = exchangeMessages(requests);
-      mirror.applyRequests(requests);
+      Results results = exchangeMessages(batch);
+      mirror.applyRequests(batch.votes());
       return results;
     } catch (IOException e) {
       isConnected = false;
-      List<SigningResult> results = reconnectAndRepeat(requests, e);
+      Results results = reconnectAndRepeat(batch, e);
       isConnected = true;
       return results;
     }
   }
 
-  private List<SigningResult> reconnectAndRepeat(List<SigningRequest> requests, IOException cause)
-      throws IOException {
+  private Results reconnectAndRepeat(Batch batch, IOException cause) throws IOException {
     if (!waitForClose(Duration.ZERO)) {
       LOG.warn("lost the connection to the signer at {}: {}", address, cause.toString());
     }
     // The signer may or may not have processed the unanswered requests.
     Set<ByteBuffer> contentBefore = mirror.encodeContent();
     Optional<SigningRequest> forceRequest = mirror.findForceRequest();
-    mirror.applyRequests(requests);
+    mirror.applyRequests(batch.votes());
     List<Set<ByteBuffer>> expectedContents = List.of(contentBefore, mirror.encodeContent());
     long startNs = System.nanoTime();
     IOException lastFailure = cause;
@@ -210,12 +230,12 @@ public final class RemoteSigner implements SigningService {
         channel.close();
         Session session = openSession();
         channel = session.channel();
-        checkGreeting(session.greeting(), expectedContents);
+        checkSession(session, expectedContents);
         // The journal does not hold the consent to a forced recovery, so a new signer lacks it.
-        List<SigningRequest> repeated =
-            Stream.concat(forceRequest.stream(), requests.stream()).toList();
-        List<SigningResult> results =
-            exchangeMessages(repeated).subList(repeated.size() - requests.size(), repeated.size());
+        if (forceRequest.isPresent()) {
+          var _ = exchangeMessages(new Batch(List.of(forceRequest.get()), List.of()));
+        }
+        Results results = exchangeMessages(batch);
         LOG.info("reconnected to the signer at {}", address);
         return results;
       } catch (UnexpectedSignerException e) {
@@ -228,12 +248,11 @@ public final class RemoteSigner implements SigningService {
         "lost the connection to the signer at " + address + ": " + lastFailure, lastFailure);
   }
 
-  private void checkGreeting(
-      SignerChannel.Greeting greeting, List<Set<ByteBuffer>> expectedContents)
+  private void checkSession(Session session, List<Set<ByteBuffer>> expectedContents)
       throws UnexpectedSignerException {
-    if (!greeting.ed25519Key().equals(getEd25519Key())
-        || !greeting.blsKey().equals(getBlsKey())
-        || !expectedContents.contains(JournalMirror.encodeContent(greeting.records()))) {
+    if (!session.greeting().ed25519Key().equals(getEd25519Key())
+        || !session.greeting().blsKey().equals(getBlsKey())
+        || !expectedContents.contains(JournalMirror.encodeContent(session.records()))) {
       throw new UnexpectedSignerException(
           "the signer at "
               + address
@@ -241,15 +260,17 @@ public final class RemoteSigner implements SigningService {
     }
   }
 
-  private List<SigningResult> exchangeMessages(List<SigningRequest> requests) throws IOException {
-    channel.send(writer -> writer.writeList(requests));
-    List<SigningResult> results =
-        channel.receive(reader -> reader.readList(requests.size(), SigningResult::read));
+  private Results exchangeMessages(Batch batch) throws IOException {
+    channel.send(batch);
+    Results results = channel.receive(Reply::read).results();
     checkState(
-        results.size() == requests.size(),
-        "the signer returned %s results for %s requests",
-        results.size(),
-        requests.size());
+        results.votes().size() == batch.votes().size()
+            && results.ballots().size() == batch.ballots().size(),
+        "the signer returned %s and %s results for %s vote and %s ballot requests",
+        results.votes().size(),
+        results.ballots().size(),
+        batch.votes().size(),
+        batch.ballots().size());
     return results;
   }
 

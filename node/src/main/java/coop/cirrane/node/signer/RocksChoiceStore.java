@@ -1,5 +1,7 @@
 package coop.cirrane.node.signer;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import coop.cirrane.consensus.ballotsigning.ChoiceStore;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.codec.ByteReader;
@@ -36,14 +38,17 @@ final class RocksChoiceStore implements ChoiceStore, AutoCloseable {
   private static final byte CARRIED_TAG = 0;
 
   private static final byte CHUNK_TAG = 1;
+  private static final byte LEDGER_ID_TAG = 2;
 
   /** The name of the file that marks the directory as corrupt. */
   private static final String CORRUPTION_MARKER = "CORRUPT";
 
+  private final Path directory;
   private final RocksDatabase database;
   private final StateReader rows;
 
   RocksChoiceStore(Path directory) throws IOException {
+    this.directory = directory;
     database = openDatabase(directory);
     rows = database.getReader(Table.STATE);
   }
@@ -81,6 +86,23 @@ final class RocksChoiceStore implements ChoiceStore, AutoCloseable {
       } catch (IOException e) {
         exception.addSuppressed(e);
       }
+    }
+  }
+
+  /** Throws {@link IllegalArgumentException} if an earlier call has named another ledger. */
+  void bindLedger(Digest ledgerId) {
+    byte[] key = {LEDGER_ID_TAG};
+    byte[] row = rows.getState(key);
+    if (row == null) {
+      database.writeChanges(
+          Table.STATE, List.of(new StateChange.Put(key, ledgerId.encode())), true);
+    } else {
+      checkArgument(
+          Digest.fromBytes(row).equals(ledgerId),
+          "choice store %s is for ledger %s, but the genesis is that of %s; a new ledger needs an empty data directory",
+          directory,
+          Digest.fromBytes(row),
+          ledgerId);
     }
   }
 
@@ -136,6 +158,12 @@ final class RocksChoiceStore implements ChoiceStore, AutoCloseable {
           changes.add(new StateChange.Put(toCarriedKey(openingHash), merged.encode()));
         });
     database.writeChanges(Table.STATE, changes, true);
+  }
+
+  void deleteCarriedChoices() {
+    StateChange deletion =
+        new StateChange.DeleteRange(new byte[] {CARRIED_TAG}, new byte[] {CHUNK_TAG});
+    database.writeChanges(Table.STATE, List.of(deletion), true);
   }
 
   @Override

@@ -1,15 +1,10 @@
 package coop.cirrane.node.signer;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
-import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
-import coop.cirrane.crypto.BlsPublicKey;
-import coop.cirrane.crypto.Ed25519PublicKey;
 import coop.cirrane.node.config.TlsKey;
 import coop.cirrane.node.transport.PinnedTrustManager;
 import java.io.DataInputStream;
@@ -19,8 +14,6 @@ import java.net.Socket;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.X509Certificate;
-import java.util.List;
-import java.util.Optional;
 import java.util.function.Function;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -29,45 +22,7 @@ import javax.net.ssl.TrustManager;
 
 /** Length-prefixed messages between a node and its signer, over TLS 1.3 with both keys pinned. */
 final class SignerChannel implements AutoCloseable {
-  private static final int VERSION = 4;
-  private static final int MAX_MESSAGE_BYTES = 64 << 20;
-  static final int MAX_LIST_SIZE = 1 << 20;
-
-  /** A greeting holds the whole journal. The quotas allow 88 MB of sheets per epoch. */
-  private static final int MAX_GREETING_BYTES = 256 << 20;
-
-  /**
-   * The signer's first message. The node answers with the ID of its ledger.
-   *
-   * @param ledgerId that of the journal, unless no node has named one yet
-   */
-  record Greeting(
-      Ed25519PublicKey ed25519Key,
-      BlsPublicKey blsKey,
-      Optional<Digest> ledgerId,
-      List<JournalRecord> records)
-      implements Encodable {
-    static Greeting read(ByteReader reader) {
-      int version = reader.readByte();
-      checkArgument(
-          version == VERSION, "signer protocol version must be %s, got %s", VERSION, version);
-      return new Greeting(
-          reader.readEd25519PublicKey(),
-          BlsPublicKey.fromBytes(reader.readFixed(BlsPublicKey.LENGTH)),
-          reader.readOptional(Digest::read),
-          reader.readList(MAX_LIST_SIZE, JournalRecord::read));
-    }
-
-    @Override
-    public void write(ByteWriter writer) {
-      writer
-          .writeByte(VERSION)
-          .writeFixed(ed25519Key.toBytes())
-          .writeFixed(blsKey.toBytes())
-          .writeOptional(ledgerId)
-          .writeList(records);
-    }
-  }
+  static final int MAX_MESSAGE_BYTES = 64 << 20;
 
   private final Socket transportSocket;
   private final DataInputStream input;
@@ -117,18 +72,11 @@ final class SignerChannel implements AutoCloseable {
             .toBytes());
   }
 
-  Greeting receiveGreeting() throws IOException {
-    return receive(MAX_GREETING_BYTES, Greeting::read);
-  }
-
   <T> T receive(Function<ByteReader, T> readMessage) throws IOException {
-    return receive(MAX_MESSAGE_BYTES, readMessage);
-  }
-
-  private <T> T receive(int maxLength, Function<ByteReader, T> readMessage) throws IOException {
     int length = input.readInt();
-    if (length < 0 || length > maxLength) {
-      throw new DecodingException("message length must be in 0.." + maxLength + ", got " + length);
+    if (length < 0 || length > MAX_MESSAGE_BYTES) {
+      throw new DecodingException(
+          "message length must be in 0.." + MAX_MESSAGE_BYTES + ", got " + length);
     }
     byte[] payload = new byte[length];
     input.readFully(payload);

@@ -1,30 +1,37 @@
 package coop.cirrane.node.signer;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closeables;
 import com.google.common.util.concurrent.Uninterruptibles;
-import coop.cirrane.consensus.signing.JournalRecord;
-import coop.cirrane.consensus.signing.Signer;
-import coop.cirrane.consensus.signing.SigningRequest;
+import coop.cirrane.consensus.ballotsigning.BallotResult;
 import coop.cirrane.consensus.signing.SigningResult;
 import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.range.RangeChoices;
+import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.node.config.Addresses;
 import coop.cirrane.node.config.SignerConfig;
 import coop.cirrane.node.config.SigningKeys;
 import coop.cirrane.node.config.TlsKey;
 import coop.cirrane.node.disk.DataDirectory;
 import coop.cirrane.node.disk.DurableFiles;
-import coop.cirrane.node.disk.FileSigningJournal;
+import coop.cirrane.node.disk.SharedSigningJournal;
 import coop.cirrane.node.runtime.Resources;
+import coop.cirrane.node.signer.JournaledSigners.Results;
+import coop.cirrane.node.signer.SignerProtocol.Batch;
+import coop.cirrane.node.signer.SignerProtocol.GenesisMessage;
+import coop.cirrane.node.signer.SignerProtocol.Greeting;
+import coop.cirrane.node.signer.SignerProtocol.Reply;
+import coop.cirrane.node.signer.SignerProtocol.VoteRecords;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -49,27 +56,27 @@ public final class SignerServer implements AutoCloseable {
       new ArrayBlockingQueue<>(MAX_HANDSHAKE_COUNT);
   private final SSLContext tlsContext;
   private final SigningKeys keys;
-  private final Signer signer;
+  private final DataDirectory directory;
   private final ServerSocket listener;
   private final Thread listenerThread;
   private final Path ledgerIdFile;
   private Optional<Digest> ledgerId;
   private @Nullable SignerChannel activeChannel;
 
+  /** Null until the first connection brings the genesis. */
+  private @Nullable LocalSigner signer;
+
   public SignerServer(SignerConfig config) throws IOException {
     try {
       tlsContext =
           SignerChannel.createContext(TlsKey.read(config.tlsKeyFile()), config.nodeTlsKeyHash());
-      DataDirectory directory = resources.add(DataDirectory.lock(config.dataDirectory()));
+      directory = resources.add(DataDirectory.lock(config.dataDirectory()));
       ledgerIdFile = directory.getLedgerIdFile();
       keys = SigningKeys.read(config.signingKeyFile());
-      signer =
-          new Signer(
-              keys.toEd25519Key(),
-              keys.toBlsKey(),
-              resources.add(new FileSigningJournal(directory.getJournalFile())));
       ledgerId = readLedgerId(ledgerIdFile);
       checkLedgerId(config);
+      // A large journal of an earlier release takes longer than a node waits for a reply.
+      JournaledSigners.convertJournal(directory.getJournalFile(), directory.getChoiceDirectory());
       listener = resources.add(new ServerSocket());
       listener.setReuseAddress(true);
       listener.bind(Addresses.resolve(config.listenAddress()));
@@ -107,7 +114,7 @@ public final class SignerServer implements AutoCloseable {
       storeLedgerId(configuredId);
     } else {
       checkArgument(
-          JournalRecord.NEW_JOURNAL.containsAll(signer.getRecords()),
+          !SharedSigningJournal.hasSigned(directory.getJournalFile()),
           "the journal in %s has been used, and names no ledger; set ledger_id in %s to the ID of the ledger for which it has signed",
           config.dataDirectory(),
           SignerConfig.FILE_NAME);
@@ -151,15 +158,10 @@ public final class SignerServer implements AutoCloseable {
       unauthenticatedSockets.remove(socket);
       socket.setSoTimeout(0);
       channel.send(activate(channel));
-      bindLedger(channel, channel.receive(Digest::read));
+      channel.send(bindLedger(channel, channel.receive(GenesisMessage::read).genesis()));
       LOG.info("the node connected from {}", socket.getRemoteSocketAddress());
       while (true) {
-        List<SigningResult> results =
-            process(
-                channel,
-                channel.receive(
-                    reader -> reader.readList(SignerChannel.MAX_LIST_SIZE, SigningRequest::read)));
-        channel.send(writer -> writer.writeList(results));
+        channel.send(new Reply(processBatch(channel, channel.receive(Batch::read))));
       }
     } catch (IOException | DecodingException e) {
       LOG.warn("closed the connection from {}: {}", socket.getRemoteSocketAddress(), e.toString());
@@ -168,44 +170,63 @@ public final class SignerServer implements AutoCloseable {
     }
   }
 
-  private synchronized SignerChannel.Greeting activate(SignerChannel channel) throws IOException {
+  private synchronized Greeting activate(SignerChannel channel) throws IOException {
     if (activeChannel != null) {
       activeChannel.close();
     }
     activeChannel = channel;
     checkActive(channel);
-    return new SignerChannel.Greeting(
-        keys.toEd25519Key().getPublicKey(),
-        keys.toBlsKey().getPublicKey(),
-        ledgerId,
-        signer.getRecords());
+    return new Greeting(
+        keys.toEd25519Key().getPublicKey(), keys.toBlsKey().getPublicKey(), ledgerId);
   }
 
-  /** The journal's records name only epoch numbers, so the first node fixes their ledger. */
-  private synchronized void bindLedger(SignerChannel channel, Digest nodeLedgerId)
+  /**
+   * The first node fixes the ledger of a journal that has none. Its ID authenticates the genesis.
+   */
+  private synchronized VoteRecords bindLedger(SignerChannel channel, Genesis genesis)
       throws IOException {
     checkActive(channel);
-    if (ledgerId.isEmpty()) {
-      storeLedgerId(nodeLedgerId);
-    } else if (!ledgerId.get().equals(nodeLedgerId)) {
+    if (ledgerId.isPresent() && !ledgerId.get().equals(genesis.ledgerId())) {
       throw new IOException(
           "the node has ledger ID %s, but %s names another ledger"
-              .formatted(nodeLedgerId, ledgerIdFile));
+              .formatted(genesis.ledgerId(), ledgerIdFile));
+    }
+    try {
+      if (ledgerId.isEmpty()) {
+        storeLedgerId(genesis.ledgerId());
+      }
+      if (signer == null) {
+        signer =
+            resources.add(
+                new LocalSigner(genesis, NativeSignatureScheme.INSTANCE, keys, directory));
+      }
+      return new VoteRecords(signer.getRecords());
+    } catch (IOException | RuntimeException e) {
+      throw terminate(e);
     }
   }
 
-  private synchronized List<SigningResult> process(
-      SignerChannel channel, List<SigningRequest> requests) throws IOException {
+  private synchronized Results processBatch(SignerChannel channel, Batch batch) throws IOException {
     checkActive(channel);
     try {
-      List<SigningResult> results = signer.process(requests);
-      results.forEach(
-          result -> result.refusal().ifPresent(reason -> LOG.warn("refused to sign: {}", reason)));
+      Results results = requireNonNull(signer).process(batch.votes(), batch.ballots());
+      for (SigningResult result : results.votes()) {
+        result.refusal().ifPresent(reason -> LOG.warn("refused to sign: {}", reason));
+      }
+      for (BallotResult result : results.ballots()) {
+        if (result instanceof BallotResult.Contradiction(RangeChoices choices)) {
+          LOG.warn("refused to change the choice on proposal number {}", choices.firstNumber());
+        }
+      }
       return results;
     } catch (RuntimeException e) {
-      termination.completeExceptionally(e);
-      throw new IOException("the signer failed", e);
+      throw terminate(e);
     }
+  }
+
+  private IOException terminate(Exception cause) {
+    termination.completeExceptionally(cause);
+    return new IOException("the signer failed", cause);
   }
 
   private void checkActive(SignerChannel channel) throws IOException {

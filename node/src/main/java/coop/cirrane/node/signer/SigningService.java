@@ -1,14 +1,11 @@
 package coop.cirrane.node.signer;
 
 import coop.cirrane.consensus.ballotsigning.BallotRequest;
-import coop.cirrane.consensus.ballotsigning.BallotResult;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningRequest;
-import coop.cirrane.consensus.signing.SigningResult;
 import coop.cirrane.crypto.BlsPublicKey;
 import coop.cirrane.crypto.Ed25519PublicKey;
 import java.io.IOException;
-import java.util.Collections;
 import java.util.List;
 
 /** A node's signer with its keys and journal, in this process or another. One thread uses it. */
@@ -17,22 +14,12 @@ public interface SigningService extends AutoCloseable {
 
   BlsPublicKey getBlsKey();
 
-  /** Returns the journal's content. Call it before the first {@link #process}. */
+  /** Returns the vote signer's records. Call it before the first {@link #process}. */
   List<JournalRecord> getRecords();
 
   /** Returns one result per request, after the journal is synced. */
-  List<SigningResult> process(List<SigningRequest> requests) throws IOException;
-
-  /** Like {@link #process(List)}. A service without a ballot signer refuses each ballot request. */
-  default JournaledSigners.Results process(
-      List<SigningRequest> voteRequests, List<BallotRequest> ballotRequests) throws IOException {
-    BallotResult refusal =
-        new BallotResult.Refusal(
-            BallotResult.Refusal.Reason.INVALID, "this signer does not implement rules version 4");
-    return new JournaledSigners.Results(
-        voteRequests.isEmpty() ? List.of() : process(voteRequests),
-        Collections.nCopies(ballotRequests.size(), refusal));
-  }
+  JournaledSigners.Results process(
+      List<SigningRequest> voteRequests, List<BallotRequest> ballotRequests) throws IOException;
 
   /** Returns false while a separate signer is unreachable. Thread-safe. */
   default boolean isConnected() {

@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.common.primitives.Bytes;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.core.codec.Fuzzer;
-import coop.cirrane.core.codec.RandomValues;
 import coop.cirrane.core.vote.EpochView;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -18,14 +17,11 @@ import org.junit.jupiter.api.Test;
 /** The formats of the releases up to 0.3.0. {@link AppendLogTest} fuzzes the current one. */
 class DiskFuzzTest {
   private final Random random = new Random(1);
-  private final RandomValues values = new RandomValues(random);
 
   @Test
   void aMutatedJournalYieldsOnlyWrittenRecords() {
     List<JournalRecord> records =
-        List.of(
-            new JournalRecord.Floor(EpochView.FIRST),
-            new JournalRecord.SignedSheet(EpochView.FIRST, values.nextSheet()));
+        List.of(new JournalRecord.Floor(EpochView.FIRST), VoteJournalTest.createVote(1));
     byte[] content =
         Bytes.concat(
             LegacyJournalWriter.encodeFile(records.subList(0, 1)),
@@ -35,7 +31,7 @@ class DiskFuzzTest {
         content,
         random,
         5_000,
-        input -> assertTrue(records.containsAll(LegacyJournal.decodeFile(input))));
+        input -> assertTrue(records.containsAll(LegacyJournalWriter.decodeVotes(input))));
   }
 
   @Test

@@ -1,9 +1,9 @@
 package coop.cirrane.node.disk;
 
 import static coop.cirrane.node.disk.DiskImage.tearWrite;
-import static coop.cirrane.node.disk.FileSigningJournalTest.concat;
-import static coop.cirrane.node.disk.FileSigningJournalTest.createVote;
-import static coop.cirrane.node.disk.FileSigningJournalTest.load;
+import static coop.cirrane.node.disk.VoteJournalTest.concat;
+import static coop.cirrane.node.disk.VoteJournalTest.createVote;
+import static coop.cirrane.node.disk.VoteJournalTest.load;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -164,10 +164,15 @@ class LegacyJournalPowerLossTest {
 
   @Test
   void theCopyDoesNotReplaceADeletedOrEmptiedJournal() throws IOException {
-    assertEquals(List.of(), loadImage(new byte[0], readCopy()));
+    byte[] copy = readCopy();
+    assertEquals(List.of(), loadImage(new byte[0], copy));
+    // Each load writes a journal and deletes the copy.
     Files.delete(file);
+    Files.write(copyFile, copy);
     assertEquals(List.of(), load(file));
-    FileSigningJournal.create(file);
+    Files.delete(file);
+    Files.write(copyFile, copy);
+    SharedSigningJournal.create(file);
     assertFalse(Files.exists(copyFile));
     assertEquals(JournalRecord.NEW_JOURNAL, load(file));
   }

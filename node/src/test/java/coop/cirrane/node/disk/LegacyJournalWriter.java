@@ -5,11 +5,13 @@ import static coop.cirrane.node.disk.PageReader.PAGE_BYTES;
 import com.google.common.primitives.Bytes;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Encodable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -27,14 +29,22 @@ final class LegacyJournalWriter {
     this.file = file;
   }
 
-  static byte[] encodeFile(List<JournalRecord> records) {
+  static byte[] encodeFile(List<? extends Encodable> records) {
     return Bytes.concat(
         "cirrane-journal-2\n".getBytes(StandardCharsets.US_ASCII), encodeLine(records));
   }
 
-  static byte[] encodeLine(List<JournalRecord> records) {
+  static byte[] encodeLine(List<? extends Encodable> records) {
     byte[] checked = prependChecksum(new ByteWriter().writeList(records).toBytes());
     return (HexFormat.of().formatHex(checked) + "\n").getBytes(StandardCharsets.US_ASCII);
+  }
+
+  /** Returns the records before any torn tail of a journal without choices. */
+  static List<JournalRecord> decodeVotes(byte[] content) {
+    List<JournalRecord> records = new ArrayList<>();
+    LegacyJournal.decodeContent(
+        JournalContent.wrap(content), reader -> records.add(JournalRecord.read(reader)));
+    return records;
   }
 
   private static byte[] prependChecksum(byte[] payload) {
@@ -44,13 +54,13 @@ final class LegacyJournalWriter {
         .toBytes();
   }
 
-  void replace(List<JournalRecord> records) throws IOException {
+  void replace(List<? extends Encodable> records) throws IOException {
     lines = encodeFile(records);
     fileSize = lines.length + PADDING_BYTES;
     writeFiles(new byte[PAGE_BYTES]);
   }
 
-  void append(List<JournalRecord> records) throws IOException {
+  void append(List<? extends Encodable> records) throws IOException {
     int pageOffset = lines.length - lines.length % PAGE_BYTES;
     lines = Bytes.concat(lines, encodeLine(records));
     int endOffset = lines.length + (lines.length > fileSize ? PADDING_BYTES : 0);

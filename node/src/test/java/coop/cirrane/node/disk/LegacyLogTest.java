@@ -42,8 +42,7 @@ class LegacyLogTest {
     Path archive =
         Path.of(System.getProperty("cirrane.root"), "node/src/test/fixtures/logs-12e01976.zip");
     try (FileSystem files = FileSystems.newFileSystem(archive)) {
-      return DiskImage.readDirectory(
-          files.getPath((type == LogType.SHARED_JOURNAL ? LogType.JOURNAL : type).name()));
+      return DiskImage.readDirectory(files.getPath(type.name()));
     }
   }
 

@@ -56,32 +56,14 @@ enum LogType {
     OpenLog openLog(Path directory) throws IOException {
       Path file = directory.resolve("signing.journal");
       if (!Files.exists(file)) {
-        FileSigningJournal.create(file);
-      }
-      FileSigningJournal journal = new FileSigningJournal(file);
-      List<JournalRecord> records = journal.load();
-      int count = records.size() - JournalRecord.NEW_JOURNAL.size();
-      assertEquals(
-          FileSigningJournalTest.concat(
-              JournalRecord.NEW_JOURNAL, createVotes(listNumbers(0, count))),
-          records);
-      return new OpenLog(count, numbers -> journal.append(createVotes(numbers)), journal);
-    }
-  },
-  SHARED_JOURNAL {
-    @Override
-    OpenLog openLog(Path directory) throws IOException {
-      Path file = directory.resolve("signing.journal");
-      if (!Files.exists(file)) {
-        FileSigningJournal.create(file);
+        SharedSigningJournal.create(file);
       }
       SharedSigningJournal journal = new SharedSigningJournal(file, _ -> fail("no choices"));
       journal.replay(_ -> {});
       List<JournalRecord> records = journal.getVoteJournal().load();
       int count = records.size() - JournalRecord.NEW_JOURNAL.size();
       assertEquals(
-          FileSigningJournalTest.concat(
-              JournalRecord.NEW_JOURNAL, createVotes(listNumbers(0, count))),
+          VoteJournalTest.concat(JournalRecord.NEW_JOURNAL, createVotes(listNumbers(0, count))),
           records);
       journal.replace(List.of());
       return new OpenLog(
@@ -189,6 +171,6 @@ enum LogType {
   }
 
   private static List<JournalRecord> createVotes(List<Integer> numbers) {
-    return Lists.transform(numbers, number -> FileSigningJournalTest.createVote(number));
+    return Lists.transform(numbers, number -> VoteJournalTest.createVote(number));
   }
 }

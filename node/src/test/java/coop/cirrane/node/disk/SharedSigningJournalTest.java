@@ -1,24 +1,22 @@
 package coop.cirrane.node.disk;
 
 import static coop.cirrane.ledger.TestNetwork.parseChoices;
-import static coop.cirrane.node.disk.FileSigningJournalTest.concat;
-import static coop.cirrane.node.disk.FileSigningJournalTest.createVote;
+import static coop.cirrane.node.disk.ReleasedRecords.createSignedSheet;
+import static coop.cirrane.node.disk.VoteJournalTest.concat;
+import static coop.cirrane.node.disk.VoteJournalTest.createVote;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.ballotsigning.BallotJournalRecord;
-import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.consensus.signing.JournalRecord;
-import coop.cirrane.consensus.signing.SigningHistory;
-import coop.cirrane.consensus.signing.SigningJournal;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.codec.Fuzzer;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.node.runtime.Resources;
@@ -35,6 +33,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,17 +45,13 @@ class SharedSigningJournalTest {
       concat(JournalRecord.NEW_JOURNAL, List.of(createVote(1), createVote(2)));
   private static final Digest OPENING_HASH = new Digest(1, 0, 0, 0);
   private static final Digest OTHER_HASH = new Digest(2, 0, 0, 0);
-  private static final List<JournalRecord> OLD_CHOICES =
+  private static final List<Encodable> OLD_CHOICES =
       List.of(
-          new JournalRecord.SignedSheet(
-              EpochView.FIRST, new Sheet(OPENING_HASH, parseChoices("y--"))),
-          new JournalRecord.SignedSheet(
-              new EpochView(1, 0), new Sheet(OPENING_HASH, parseChoices("-n-"))),
-          new JournalRecord.SignedSheet(
-              EpochView.FIRST, new Sheet(Digest.ZERO, parseChoices("--"))),
-          new JournalRecord.LateChoice(
-              new DeferredChoice(Digest.ZERO, OTHER_HASH, 3, 9, Choice.ABSTAIN), true),
-          new JournalRecord.RetainedSheet(new Sheet(OTHER_HASH, parseChoices("n--y-")), 9));
+          createSignedSheet(EpochView.FIRST, OPENING_HASH, parseChoices("y--")),
+          createSignedSheet(new EpochView(1, 0), OPENING_HASH, parseChoices("-n-")),
+          createSignedSheet(EpochView.FIRST, Digest.ZERO, parseChoices("--")),
+          ReleasedRecords.createLateChoice(OTHER_HASH, 3, Choice.ABSTAIN),
+          ReleasedRecords.createRetainedSheet(OTHER_HASH, parseChoices("n--y-")));
 
   @TempDir private Path directory;
   private final Resources resources = new Resources();
@@ -165,15 +160,21 @@ class SharedSigningJournalTest {
   }
 
   @Test
-  void refusesANewBallotOfEarlierRules() {
-    SigningJournal votes = openJournal().getVoteJournal();
-    assertThrows(IllegalArgumentException.class, () -> votes.append(OLD_CHOICES));
+  void anyVoteOrChoiceCountsAsSigned() throws IOException {
+    assertFalse(SharedSigningJournal.hasSigned(getFile()));
+    SharedSigningJournal.create(getFile());
+    assertFalse(SharedSigningJournal.hasSigned(getFile()));
+    for (Encodable record :
+        List.of(createVote(1), OLD_CHOICES.getFirst(), new BallotJournalRecord.Voter(0))) {
+      AppendLog.create(getFile(), concat(JournalRecord.NEW_JOURNAL, List.of(record))).close();
+      assertTrue(SharedSigningJournal.hasSigned(getFile()));
+    }
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"cirrane-journal-1", "cirrane-journal-2", "padded"})
   void movesTheChoicesOfAnEarlierFormatOutOfTheJournal(String format) throws IOException {
-    List<JournalRecord> records = concat(VOTES, OLD_CHOICES);
+    List<Encodable> records = concat(VOTES, OLD_CHOICES);
     if (format.equals("padded")) {
       AppendLog.create(getFile(), records).close();
     } else {
@@ -200,7 +201,7 @@ class SharedSigningJournalTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"d5b40f0", "a46afe3", "2ccc73b"})
+  @ValueSource(strings = {"d5b40f0", "a46afe3", "2ccc73b", "12e0197"})
   void convertsTheJournalOfARelease(String commit) throws IOException {
     Path archive =
         Path.of(
@@ -209,19 +210,19 @@ class SharedSigningJournalTest {
     try (FileSystem files = FileSystems.newFileSystem(archive)) {
       Files.copy(files.getPath("data/node-000/signing.journal"), getFile());
     }
-    List<JournalRecord> records = LegacyJournal.readFile(getFile());
     Map<Digest, ChoiceVector> expected = new HashMap<>();
     List<JournalRecord> expectedVotes = new ArrayList<>();
-    SigningHistory history = new SigningHistory(records);
-    for (JournalRecord record : records) {
-      if (record instanceof JournalRecord.SignedSheet(_, Sheet sheet)) {
-        expected.put(
-            sheet.openingHash(),
-            history.getBindingChoices(sheet.openingHash(), sheet.choices().size()));
-      } else {
-        expectedVotes.add(record);
-      }
-    }
+    LegacyJournal.streamFile(
+        getFile(),
+        reader -> {
+          if (Set.of(2, 4, 5).contains(reader.peekByte())) {
+            Sheet sheet = ReleasedRecords.readChoices(reader);
+            expected.merge(
+                sheet.openingHash(), sheet.choices(), SharedSigningJournal::mergeChoices);
+          } else {
+            expectedVotes.add(JournalRecord.read(reader));
+          }
+        });
     expected.values().removeIf(choices -> choices.countBallots() == 0);
 
     assertEquals(expectedVotes, loadVotes());
@@ -233,19 +234,17 @@ class SharedSigningJournalTest {
   void aLongLineIsReadAcrossWindowsAndRepairedFromTheDoublewriteFile() throws IOException {
     Random random = new Random(1);
     Map<Digest, ChoiceVector> expected = new HashMap<>();
-    List<JournalRecord> sheets = new ArrayList<>();
+    List<Encodable> sheets = new ArrayList<>();
     for (int index = 0; index < 5_000; index++) {
       ChoiceVector choices =
           ChoiceVector.create(
               index % 20 == 0 ? Limits.MAX_BATCH_SIZE : 1 + random.nextInt(99),
               _ -> random.nextBoolean() ? Choice.YES : Choice.NO);
       expected.put(new Digest(index, 0, 0, 0), choices);
-      sheets.add(
-          new JournalRecord.SignedSheet(
-              EpochView.FIRST, new Sheet(new Digest(index, 0, 0, 0), choices)));
+      sheets.add(createSignedSheet(EpochView.FIRST, new Digest(index, 0, 0, 0), choices));
     }
     LegacyJournalWriter writer = new LegacyJournalWriter(getFile());
-    List<JournalRecord> first = concat(VOTES, sheets.subList(0, 4_990));
+    List<Encodable> first = concat(VOTES, sheets.subList(0, 4_990));
     writer.replace(first);
     writer.append(sheets.subList(4_990, 5_000));
     TestFiles.scramblePage(
@@ -265,7 +264,7 @@ class SharedSigningJournalTest {
 
   @Test
   void aMutatedRecordOfChoicesIsReadOrRefused() {
-    for (JournalRecord record : OLD_CHOICES) {
+    for (Encodable record : OLD_CHOICES) {
       Fuzzer.fuzzBinary(
           record.encode(),
           new Random(1),

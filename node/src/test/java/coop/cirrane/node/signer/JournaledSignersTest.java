@@ -16,14 +16,15 @@ import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
-import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.ledger.TestBlock;
 import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.node.disk.PageReader;
+import coop.cirrane.node.disk.ReleasedRecords;
 import coop.cirrane.node.disk.StorageException;
 import coop.cirrane.node.storage.TestFiles;
 import java.io.IOException;
@@ -117,7 +118,8 @@ public final class JournaledSignersTest {
       fixture.restart();
       fixture.close();
       for (Path file : MoreFiles.listFiles(fixture.choiceDirectory)) {
-        if (file.toString().endsWith(".sst")) {
+        // The first page of a small table is also its footer, whose damage a start would find.
+        if (file.toString().endsWith(".sst") && Files.size(file) > 16 * PageReader.PAGE_BYTES) {
           TestFiles.scramblePage(file, 0);
         }
       }
@@ -129,6 +131,39 @@ public final class JournaledSignersTest {
       fixture.restart();
       assertInstanceOf(BallotResult.SignedRecord.class, fixture.sign(YES));
       assertTrue(Files.isDirectory(directory.resolve("choices.orphan")));
+    }
+  }
+
+  @Test
+  void refusesTheChoicesOfAnotherLedger() throws IOException {
+    try (RocksChoiceStore store = new RocksChoiceStore(directory.resolve("choices"))) {
+      store.bindLedger(Digest.ZERO);
+      store.prune(Integer.MAX_VALUE, Long.MAX_VALUE);
+    }
+    String message =
+        assertThrows(IllegalArgumentException.class, () -> new SignersFixture(directory))
+            .getMessage();
+    assertTrue(message.contains("is for ledger " + Digest.ZERO), message);
+  }
+
+  /** An operator can copy a peer's data directory, except for its journal. */
+  @Test
+  void carriedChoicesDoNotOutlastTheirJournal() throws IOException {
+    ChoiceVector choices = TestNetwork.parseChoices("y");
+    try (SignersFixture fixture = new SignersFixture(directory)) {
+      fixture.close();
+      try (RocksChoiceStore store = new RocksChoiceStore(fixture.choiceDirectory)) {
+        store.addCarriedChoices(Map.of(Digest.ZERO, choices));
+      }
+      for (Optional<ChoiceVector> expected :
+          List.of(Optional.of(choices), Optional.<ChoiceVector>empty())) {
+        fixture.restart();
+        fixture.close();
+        try (RocksChoiceStore store = new RocksChoiceStore(fixture.choiceDirectory)) {
+          assertEquals(expected, store.findCarriedChoices(Digest.ZERO));
+        }
+        Files.delete(fixture.journalFile);
+      }
     }
   }
 
@@ -163,11 +198,11 @@ public final class JournaledSignersTest {
   @Test
   void theLargestJournalOfAnEarlierReleaseIsConvertedInASmallHeap() throws Exception {
     ChoiceVector choices = ChoiceVector.create(Limits.MAX_BATCH_SIZE, _ -> Choice.YES);
-    List<JournalRecord> records = new ArrayList<>(JournalRecord.NEW_JOURNAL);
+    List<Encodable> records = new ArrayList<>(JournalRecord.NEW_JOURNAL);
     for (int index = 0; index < LARGEST_SHEET_COUNT; index++) {
       records.add(
-          new JournalRecord.SignedSheet(
-              EpochView.FIRST, new Sheet(new Digest(index / 2, 0, 0, 0), choices)));
+          ReleasedRecords.createSignedSheet(
+              EpochView.FIRST, new Digest(index / 2, 0, 0, 0), choices));
     }
     Path journalFile = directory.resolve("signing.journal");
     writeOldJournal(journalFile, records);
@@ -194,11 +229,11 @@ public final class JournaledSignersTest {
   }
 
   /** Writes one line of journal format 2, record by record. */
-  private static void writeOldJournal(Path file, List<JournalRecord> records) throws IOException {
+  private static void writeOldJournal(Path file, List<Encodable> records) throws IOException {
     Iterable<byte[]> parts =
         Iterables.concat(
             List.of(new ByteWriter().writeCount(records.size()).toBytes()),
-            Lists.transform(records, JournalRecord::encode));
+            Lists.transform(records, Encodable::encode));
     CRC32C checksum = new CRC32C();
     parts.forEach(checksum::update);
     try (Writer output = Files.newBufferedWriter(file)) {

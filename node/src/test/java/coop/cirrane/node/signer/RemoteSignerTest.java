@@ -1,16 +1,16 @@
 package coop.cirrane.node.signer;
 
+import static coop.cirrane.node.signer.SignerFixture.WITHOUT_PROBES;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertIterableEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.signing.SigningResult;
-import coop.cirrane.core.codec.CodecAssertions;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.EpochId;
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
@@ -19,7 +19,6 @@ import coop.cirrane.node.TestSupport;
 import coop.cirrane.node.config.RemoteSignerConfig;
 import coop.cirrane.node.config.TlsKey;
 import coop.cirrane.node.disk.DataDirectory;
-import coop.cirrane.node.disk.LargeJournalTest;
 import coop.cirrane.node.runtime.Resources;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -30,7 +29,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.Random;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,10 +41,6 @@ class RemoteSignerTest {
   private static final EpochId EPOCH_ID =
       new EpochId(new Digest(1, 1, 1, 1), 0, new Digest(2, 2, 2, 2));
 
-  private static final RemoteSigner.Timeouts WITHOUT_PROBES =
-      new RemoteSigner.Timeouts(
-          Duration.ofDays(1), Duration.ofSeconds(3), Duration.ofSeconds(15), Duration.ofMinutes(1));
-
   @TempDir Path directory;
   private final Resources resources = new Resources();
   private SignerFixture fixture;
@@ -54,7 +48,7 @@ class RemoteSignerTest {
 
   @BeforeEach
   void startServer() throws IOException {
-    fixture = new SignerFixture(directory, resources);
+    fixture = new SignerFixture(directory, resources, RulesVersion.FOURTH);
     server = fixture.startServer();
   }
 
@@ -72,7 +66,9 @@ class RemoteSignerTest {
         .process(
             List.of(
                 new SigningRequest.SignVote(
-                    EPOCH_ID, createStatement(blockNumber), Optional.empty())))
+                    EPOCH_ID, createStatement(blockNumber), Optional.empty())),
+            List.of())
+        .votes()
         .getFirst();
   }
 
@@ -145,7 +141,7 @@ class RemoteSignerTest {
   @Test
   void aForcedRecoverySurvivesARestartOfTheSigner() throws IOException {
     RemoteSigner signer = fixture.connect();
-    signer.process(List.of(new SigningRequest.ForceVoting(EpochView.FIRST)));
+    signer.process(List.of(new SigningRequest.ForceVoting(EpochView.FIRST)), List.of());
     server.close();
     fixture.startServer();
 
@@ -161,7 +157,7 @@ class RemoteSignerTest {
     server.close();
     fixture.startServer();
 
-    fixture.ledgerId = new Digest(3, 3, 3, 3);
+    fixture.genesis = fixture.network.genesis();
     String message = assertThrows(IllegalArgumentException.class, fixture::connect).getMessage();
     assertTrue(message.contains("another ledger"), message);
   }
@@ -180,13 +176,14 @@ class RemoteSignerTest {
         assertThrows(IllegalArgumentException.class, fixture::startServer).getMessage();
     assertTrue(message.contains("set ledger_id"), message);
 
-    Digest ledgerId = fixture.ledgerId;
-    Digest otherId = new Digest(3, 3, 3, 3);
+    Genesis genesis = fixture.genesis;
+    Digest ledgerId = genesis.ledgerId();
+    Digest otherId = fixture.network.genesis().ledgerId();
     server = fixture.startServer(ledgerId);
-    fixture.ledgerId = otherId;
+    fixture.genesis = fixture.network.genesis();
     message = assertThrows(IllegalArgumentException.class, fixture::connect).getMessage();
     assertTrue(message.contains("another ledger"), message);
-    fixture.ledgerId = ledgerId;
+    fixture.genesis = genesis;
     try (RemoteSigner upgraded = fixture.connect()) {
       assertEquals(2, upgraded.getRecords().size());
     }
@@ -246,14 +243,14 @@ class RemoteSignerTest {
         IOException.class,
         () ->
             RemoteSigner.connect(
-                fixture.remoteConfig, TlsKey.generate(), fixture.ledgerId, _ -> {}));
+                fixture.remoteConfig, TlsKey.generate(), fixture.genesis, _ -> {}));
     assertThrows(
         IOException.class,
         () ->
             RemoteSigner.connect(
                 new RemoteSignerConfig(fixture.remoteConfig.address(), Digest.ZERO),
                 fixture.nodeKey,
-                fixture.ledgerId,
+                fixture.genesis,
                 _ -> {}));
     assertTrue(sign(signer, 1).bls().isPresent());
   }
@@ -268,37 +265,44 @@ class RemoteSignerTest {
     assertTrue(sign(fixture.connect(), 1).bls().isPresent());
   }
 
-  @Test
-  void decodesOnlyCanonicalGreetingsAndResults() throws IOException {
-    RemoteSigner signer = fixture.connect();
-    Random random = new Random(1);
-    CodecAssertions.assertMutationsAreRejectedOrCanonical(
-        new SignerChannel.Greeting(
-            signer.getEd25519Key(),
-            signer.getBlsKey(),
-            Optional.of(fixture.ledgerId),
-            signer.getRecords()),
-        SignerChannel.Greeting::read,
-        random,
-        2_000);
-    for (SigningResult result : List.of(sign(signer, 1), sign(signer, 2))) {
-      CodecAssertions.assertMutationsAreRejectedOrCanonical(
-          result, SigningResult::read, random, 2_000);
-    }
+  /** Returns a channel that has the node's key, after the signer's greeting. */
+  private SignerChannel openChannel() throws IOException {
+    Socket socket = resources.add(new Socket(InetAddress.getLoopbackAddress(), server.getPort()));
+    SignerChannel channel =
+        new SignerChannel(
+            SignerChannel.createContext(fixture.nodeKey, fixture.remoteConfig.tlsKeyHash()),
+            socket,
+            true);
+    var _ = channel.receive(SignerProtocol.Greeting::read);
+    return channel;
   }
 
-  /** One open proposal keeps the sheet of its whole batch in the journal. */
+  /** With a genesis of its own keys, a node could forge the chain. */
   @Test
-  void aNodeConnectsToASignerThatHoldsAsManyFullSheetsAsTheQuotasAllow() throws IOException {
+  void aSignerTakesOnlyTheGenesisOfItsLedgerId() throws IOException {
+    fixture.connect().close();
     server.close();
-    List<JournalRecord> records = LargeJournalTest.writeFullSheets(fixture.getJournalFile(), 1);
-    fixture.startServer(fixture.ledgerId);
+    server = fixture.startServer();
 
-    Duration timeout = Duration.ofMinutes(2);
-    RemoteSigner signer =
-        fixture.connect(
-            fixture.remoteConfig, new RemoteSigner.Timeouts(timeout, timeout, timeout, timeout));
-    assertIterableEquals(records, signer.getRecords());
-    assertTrue(sign(signer, 1).bls().isPresent());
+    SignerChannel channel = openChannel();
+    channel.send(new SignerProtocol.GenesisMessage(fixture.network.genesis()));
+    assertThrows(IOException.class, () -> channel.receive(SignerProtocol.VoteRecords::read));
+    assertTrue(sign(fixture.connect(), 1).bls().isPresent());
+  }
+
+  @Test
+  void aMalformedOrOversizedMessageEndsOnlyItsConnection() throws IOException {
+    for (int byteCount : new int[] {0, 1, SignerChannel.MAX_MESSAGE_BYTES + 1}) {
+      SignerChannel channel = openChannel();
+      channel.send(new SignerProtocol.GenesisMessage(fixture.genesis));
+      var _ = channel.receive(SignerProtocol.VoteRecords::read);
+      assertThrows(
+          IOException.class,
+          () -> {
+            channel.send(writer -> writer.writeFixed(new byte[byteCount]));
+            var _ = channel.receive(SignerProtocol.Reply::read);
+          });
+    }
+    assertTrue(sign(fixture.connect(), 1).bls().isPresent());
   }
 }

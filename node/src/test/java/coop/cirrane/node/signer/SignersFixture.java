@@ -18,7 +18,7 @@ import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.ledger.TestBlock;
 import coop.cirrane.ledger.TestNetwork;
-import coop.cirrane.node.disk.FileSigningJournal;
+import coop.cirrane.node.disk.SharedSigningJournal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,7 +44,7 @@ final class SignersFixture implements AutoCloseable {
     journalFile = directory.resolve("signing.journal");
     choiceDirectory = directory.resolve("choices");
     if (!Files.exists(journalFile)) {
-      FileSigningJournal.create(journalFile);
+      SharedSigningJournal.create(journalFile);
     }
     signers = openSigners();
     commitFence();

@@ -2,6 +2,7 @@ package coop.cirrane.node.disk;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import com.google.common.primitives.Bytes;
 import coop.cirrane.consensus.signing.JournalRecord;
@@ -25,7 +26,8 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class FileSigningJournalTest {
+/** The votes in a {@link SharedSigningJournal}, in its present format and that of 0.3.0. */
+class VoteJournalTest {
   private static final List<JournalRecord> SYNCED =
       List.of(JournalRecord.NEW_JOURNAL.getFirst(), createVote(1), createVote(2));
   private static final List<JournalRecord> LAST = List.of(createVote(3), createVote(4));
@@ -40,33 +42,46 @@ class FileSigningJournalTest {
         0, new Statement(VoteKind.NOTARIZE, view, new Digest(view, 0, 0, 1)), Optional.empty());
   }
 
-  static List<JournalRecord> concat(List<JournalRecord> first, List<JournalRecord> second) {
-    return Stream.concat(first.stream(), second.stream()).toList();
+  static <T> List<T> concat(List<? extends T> first, List<? extends T> second) {
+    return Stream.<T>concat(first.stream(), second.stream()).toList();
+  }
+
+  /** Opens the journal as a signer's start does. */
+  private static SharedSigningJournal openJournal(Path file) {
+    SharedSigningJournal journal = new SharedSigningJournal(file, _ -> fail("no choices"));
+    journal.replay(_ -> fail("no ballot records"));
+    journal.replace(List.of());
+    return journal;
   }
 
   static List<JournalRecord> load(Path file) throws IOException {
-    try (FileSigningJournal journal = new FileSigningJournal(file)) {
-      return journal.load();
+    try (SharedSigningJournal journal = openJournal(file)) {
+      return journal.getVoteJournal().load();
     }
+  }
+
+  private static void appendVotes(SharedSigningJournal journal, List<JournalRecord> records) {
+    journal.getVoteJournal().append(records);
+    journal.sync();
   }
 
   @Test
   void keepsAppendsBeyondThePaddingAndReplacements(@TempDir Path directory) throws IOException {
     Path file = directory.resolve("journal");
-    assertEquals(List.of(), load(file));
-    FileSigningJournal.create(file);
-    assertThrows(FileAlreadyExistsException.class, () -> FileSigningJournal.create(file));
+    assertEquals(List.of(), load(directory.resolve("missing")));
+    SharedSigningJournal.create(file);
+    assertThrows(FileAlreadyExistsException.class, () -> SharedSigningJournal.create(file));
     List<JournalRecord> expected = new ArrayList<>();
-    try (FileSigningJournal journal = new FileSigningJournal(file)) {
-      expected.addAll(journal.load());
+    try (SharedSigningJournal journal = openJournal(file)) {
+      expected.addAll(journal.getVoteJournal().load());
       for (int round = 0; round < 10; round++) {
         List<JournalRecord> records = Collections.nCopies(200, createVote(round));
-        journal.append(records);
+        appendVotes(journal, records);
         expected.addAll(records);
       }
       assertEquals(expected, load(Files.copy(file, directory.resolve("copy"))));
-      journal.replace(SYNCED);
-      journal.append(LAST);
+      journal.getVoteJournal().replace(SYNCED);
+      appendVotes(journal, LAST);
     }
     assertEquals(concat(SYNCED, LAST), load(file));
   }
@@ -78,13 +93,13 @@ class FileSigningJournalTest {
     byte[] repaired = LegacyJournalWriter.encodeFile(SYNCED);
     for (int length = 0; length < LAST_BYTES.length; length++) {
       byte[] cut = Bytes.concat(SYNCED_BYTES, Arrays.copyOf(LAST_BYTES, length));
-      assertEquals(SYNCED, LegacyJournal.decodeFile(Arrays.copyOf(cut, 4_096)));
+      assertEquals(SYNCED, LegacyJournalWriter.decodeVotes(Arrays.copyOf(cut, 4_096)));
       Files.write(file, cut);
       // A kill during an earlier repair leaves the journal as it was, and a partial temporary file.
       Files.write(directory.resolve("journal.tmp"), Arrays.copyOf(repaired, length));
-      try (FileSigningJournal journal = new FileSigningJournal(file)) {
-        assertEquals(SYNCED, journal.load());
-        journal.append(List.of(createVote(9)));
+      try (SharedSigningJournal journal = openJournal(file)) {
+        assertEquals(SYNCED, journal.getVoteJournal().load());
+        appendVotes(journal, List.of(createVote(9)));
       }
       assertEquals(concat(SYNCED, List.of(createVote(9))), load(file));
     }
@@ -102,16 +117,18 @@ class FileSigningJournalTest {
     }
     assertEquals(
         Arrays.equals(torn, LAST_BYTES) ? concat(SYNCED, LAST) : SYNCED,
-        LegacyJournal.decodeFile(Bytes.concat(SYNCED_BYTES, torn, new byte[random.nextInt(100)])));
+        LegacyJournalWriter.decodeVotes(
+            Bytes.concat(SYNCED_BYTES, torn, new byte[random.nextInt(100)])));
   }
 
   @Test
   void damageThatParityCannotRepairLoadsAsCorrupt(@TempDir Path directory) throws IOException {
     Path file = directory.resolve("journal");
-    try (FileSigningJournal journal = new FileSigningJournal(file)) {
-      journal.replace(SYNCED);
-      journal.append(LAST);
-      journal.append(LAST);
+    try (SharedSigningJournal journal = new SharedSigningJournal(file, _ -> {})) {
+      journal.getVoteJournal().append(SYNCED);
+      journal.replace(List.of());
+      appendVotes(journal, LAST);
+      appendVotes(journal, LAST);
     }
     byte[] content = Files.readAllBytes(file);
     // The replacement, its empty append, and the first append have two pages each.
@@ -130,7 +147,9 @@ class FileSigningJournalTest {
         byte[] flipped = Arrays.copyOf(written, written.length + paddingLength);
         flipped[bitIndex / 8] ^= (byte) (1 << (bitIndex % 8));
         assertThrows(
-            DecodingException.class, () -> LegacyJournal.decodeFile(flipped), "bit " + bitIndex);
+            DecodingException.class,
+            () -> LegacyJournalWriter.decodeVotes(flipped),
+            "bit " + bitIndex);
       }
     }
   }
