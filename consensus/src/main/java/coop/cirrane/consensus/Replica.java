@@ -28,6 +28,7 @@ import coop.cirrane.core.vote.Views;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.Rejection;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -131,6 +132,22 @@ public final class Replica {
    */
   public boolean castChoices(RangeChoices choices) {
     return getLoop().computeInStep(() -> getLoop().getInstance().castChoices(choices));
+  }
+
+  /**
+   * Reports the positions before their deadlines on which neither the final tally, the signer's
+   * journal nor this replica has a choice. {@code number} must be on a page of the finalized state.
+   * The result is empty if this node cannot sign at present. {@code onResult} runs within a step,
+   * in order with the calls of the {@link PagePolicy}.
+   */
+  public void findBlankPositions(long number, Consumer<Optional<BitSet>> onResult) {
+    getLoop()
+        .runStep(() -> getLoop().getShared().recordCaster.findBlankPositions(number, onResult));
+  }
+
+  /** Returns whether the policy has yet to be asked about a final page with an open proposal. */
+  public boolean hasUnvisitedOpenPages() {
+    return getLoop().getShared().recordCaster.hasUnvisitedOpenPages();
   }
 
   /**

@@ -1,7 +1,6 @@
 package coop.cirrane.node;
 
 import com.google.common.base.Throwables;
-import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.host.NodeIdentity;
@@ -14,13 +13,13 @@ import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.Release;
 import coop.cirrane.core.json.Json;
+import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.crypto.KnownKeyScheme;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.node.api.ApiServer;
 import coop.cirrane.node.api.NodeAccess;
-import coop.cirrane.node.api.ReplicaGateway;
 import coop.cirrane.node.api.SubmissionStore;
 import coop.cirrane.node.config.NodeConfig;
 import coop.cirrane.node.config.SigningKeys;
@@ -32,8 +31,6 @@ import coop.cirrane.node.explorer.ExplorerRoutes;
 import coop.cirrane.node.health.PeerHealth;
 import coop.cirrane.node.health.VoterFault;
 import coop.cirrane.node.policy.BallotRoutes;
-import coop.cirrane.node.policy.DecidedProposals;
-import coop.cirrane.node.policy.EarlierValues;
 import coop.cirrane.node.policy.PolicyEngine;
 import coop.cirrane.node.policy.ReplicaAccess;
 import coop.cirrane.node.runtime.LatencyHistograms;
@@ -57,12 +54,11 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -174,9 +170,7 @@ public final class CirraneNode implements AutoCloseable {
             signer.close();
           }
         });
-    DecidedProposals decidedProposals =
-        DecidedProposals.create(getArchive(), config.nodeId(), identity.ed25519Key());
-    policy = resources.add(openPolicy(clock, decidedProposals));
+    policy = resources.add(openPolicy(clock));
     submissions =
         resources.add(
             new SubmissionStore(directory.getRoot().resolve("submissions.log"), this::fail));
@@ -204,16 +198,8 @@ public final class CirraneNode implements AutoCloseable {
         new PeerTransport.DecodingHandler<>(Message::read, this::onUnverifiedFrame));
     transport.setKeyChangeListener(this::onPeerKeyChanged);
     SigningHistory history = new SigningHistory(journalRecords);
-    policy.restoreJournalBatches(history);
     new PeerBootstrap(config, scheme, storage, transport, replicaThread)
-        .start(
-            history.isUsable(),
-            () ->
-                policy.storeUnrecordedBatches(
-                    history, Lists.transform(storedBlocks, signed -> signed.block().header())),
-            services,
-            meterRegistry,
-            this::fail);
+        .start(history.isUsable(), services, meterRegistry, this::fail);
     metrics = resources.add(new NodeMetrics(meterRegistry, identity, directory.getRoot()));
     listeners.add(
         new ReplicaEventHandler(identity, knownKeyScheme, transport, directory, this::fail));
@@ -248,8 +234,7 @@ public final class CirraneNode implements AutoCloseable {
     api = services.add(new ApiServer(config.api(), createNodeAccess()));
     api.getListeners().forEach(listeners::add);
     ExplorerRoutes.register(api.getRouter());
-    new BallotRoutes(
-            config.nodeId(), policy, api.getGateway(), decidedProposals, storage.getArchive())
+    new BallotRoutes(config.nodeId(), policy, api.getGateway(), storage.getArchive())
         .register(api.getRouter());
 
     replicaThread.execute(() -> startReplica(journalRecords, storedBlocks));
@@ -304,27 +289,25 @@ public final class CirraneNode implements AutoCloseable {
         submissions);
   }
 
-  private PolicyEngine openPolicy(InstantSource clock, DecidedProposals decidedProposals)
-      throws IOException {
-    ReplicaAccess access =
-        ReplicaAccess.create(
-            getLedger(),
-            storage.getStore(),
-            EarlierValues.create(getArchive()),
-            choices -> runOnReplica(running -> running.castBallots(choices)),
-            choice -> callReplica(running -> running.hasChoice(choice)),
-            choice -> callReplica(running -> running.getKnownChoice(choice)),
-            (hashes, onResult) ->
-                runOnReplica(running -> onResult.accept(running.selectRecordedBatches(hashes))),
+  private PolicyEngine openPolicy(InstantSource clock) throws IOException {
+    var access =
+        new ReplicaAccess(
+            getLedger()::getFinalizedState,
+            getArchive(),
+            replicaThread,
+            this::castChoices,
+            this::findBlankPositions,
             () -> identity.findIndex(getLedger().getFinalizedState().epoch().snapshot()) >= 0,
             this::fail);
-    return PolicyEngine.open(genesis.ledgerId(), config, clock, access, decidedProposals);
+    return PolicyEngine.open(genesis.ledgerId(), config, clock, access);
   }
 
-  private <T> T callReplica(Function<Replica, T> query) {
-    CompletableFuture<T> result = new CompletableFuture<>();
-    runOnReplica(running -> result.complete(query.apply(running)));
-    return result.orTimeout(ReplicaGateway.CALL_TIMEOUT_MS, TimeUnit.MILLISECONDS).join();
+  private boolean castChoices(RangeChoices choices) {
+    return replica.castChoices(choices);
+  }
+
+  private void findBlankPositions(long number, Consumer<Optional<BitSet>> onResult) {
+    replica.findBlankPositions(number, onResult);
   }
 
   private void startReplica(List<JournalRecord> journalRecords, List<SignedBlock> storedBlocks) {

@@ -27,7 +27,6 @@ record PeerBootstrap(
   /** Connects to the peers, and blocks while a node that is far behind fetches a checkpoint. */
   void start(
       boolean hasUsableJournal,
-      Runnable beforeCheckpoint,
       Resources services,
       MeterRegistry meterRegistry,
       Consumer<Throwable> onFailure)
@@ -51,11 +50,9 @@ record PeerBootstrap(
     sync.registerChannel(transport);
     replicaThread.execute(this::connectPeers);
     transport.listen(Addresses.resolve(config.peerListenAddress()));
-    if (sync.fetchTrustedCheckpoint(trusted, beforeCheckpoint)
+    if (sync.fetchTrustedCheckpoint(trusted)
         || sync.fetchCheckpointAtStart(
-            !hasUsableJournal || !bootstrapPeerIds.isEmpty(),
-            transport::hasOpenSocket,
-            beforeCheckpoint)) {
+            !hasUsableJournal || !bootstrapPeerIds.isEmpty(), transport::hasOpenSocket)) {
       replicaThread.execute(this::connectPeers);
     }
     sync.startBackfill(storage.getStore()::backfill, meterRegistry, onFailure);

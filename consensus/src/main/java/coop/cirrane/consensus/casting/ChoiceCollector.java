@@ -14,6 +14,8 @@ import coop.cirrane.ledger.engine.TokenBucket;
 import coop.cirrane.ledger.page.PageView;
 import java.util.BitSet;
 import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -40,6 +42,7 @@ final class ChoiceCollector {
   private long endNumber;
 
   private int pendingReadCount;
+  private boolean isReadingOpenPages;
   private long nextStepMs = ReplicaContext.NEVER_MS;
 
   ChoiceCollector(OwnChoices choices, OwnFence fence, Supplier<CastingEpoch> getEpoch) {
@@ -50,6 +53,10 @@ final class ChoiceCollector {
 
   boolean hasUnvisitedPages() {
     return !openScan.isEmpty() || !decidedScan.isEmpty();
+  }
+
+  boolean hasUnvisitedOpenPages() {
+    return !openScan.isEmpty() || (pendingReadCount > 0 && isReadingOpenPages);
   }
 
   /** The policy has been asked about the last {@code askedCount} numbers of {@code finalized}. */
@@ -133,6 +140,7 @@ final class ChoiceCollector {
     if (choices.getByteCount() < OwnChoices.MAX_BYTES / 2) {
       scanPages(epoch, openScan, OPEN_PAGES_PER_STEP, _ -> true);
     }
+    isReadingOpenPages = pendingReadCount > 0;
     if (openScan.isEmpty()
         && pendingReadCount == 0
         && choices.getQueue(TokenBucket.BACKLOG).isEmpty()
@@ -161,32 +169,76 @@ final class ChoiceCollector {
 
   private void readJournal(CastingEpoch epoch, PageChoices page) {
     pendingReadCount++;
-    fence.chain.provePage(page);
-    BallotRequest request =
-        new BallotRequest.ReadChoices(
-            page.getAnchor(epoch.getVoter()), page.firstNumber, page.opening.batchSize());
-    fence.requestUnderFence(request, result -> onJournalRead(page, result));
+    requestJournaledChoices(epoch, page, result -> onJournalRead(page, result));
   }
 
-  private void onJournalRead(PageChoices scanned, Optional<BallotResult> result) {
+  private void requestJournaledChoices(
+      CastingEpoch epoch, PageChoices page, Consumer<Optional<BallotResult.Choices>> onResult) {
+    fence.chain.provePage(page);
+    fence.requestUnderFence(
+        new BallotRequest.ReadChoices(
+            page.getAnchor(epoch.getVoter()), page.firstNumber, page.opening.batchSize()),
+        result ->
+            onResult.accept(
+                getEpoch.get().context().isOpen()
+                        && result.orElse(null) instanceof BallotResult.Choices journaled
+                    ? Optional.of(journaled)
+                    : Optional.empty()));
+  }
+
+  private void onJournalRead(PageChoices scanned, Optional<BallotResult.Choices> journaled) {
     pendingReadCount--;
     CastingEpoch epoch = getEpoch.get();
-    if (!epoch.context().isOpen()
-        || !(result.orElse(null) instanceof BallotResult.Choices journaled)) {
+    if (journaled.isEmpty()) {
       addRange(scanned.firstNumber, scanned.firstNumber + scanned.opening.batchSize());
       nextStepMs = epoch.context().getNowMs() + Tuning.MAINTENANCE_INTERVAL_MS;
       return;
     }
+    importChoices(
+        scanned,
+        journaled.get(),
+        (page, view) -> askPolicy(page, view, epoch.getFinalizedState(), epoch.getSelfIndex()));
+    if (pendingReadCount == 0) {
+      epoch.context().requestAdvance();
+    }
+  }
+
+  /** Calls {@code onImported}, unless the page has left the state. */
+  private void importChoices(
+      PageChoices scanned,
+      BallotResult.Choices journaled,
+      BiConsumer<PageChoices, PageView> onImported) {
+    CastingEpoch epoch = getEpoch.get();
     EngineState finalized = epoch.getFinalizedState();
     PageView view = scanned.findView(finalized).orElse(null);
     if (view != null) {
       PageChoices page = choices.getOrCreateFinalPage(view);
       journaled.choices().ifPresent(page::overwrite);
-      askPolicy(page, view, finalized, epoch.getSelfIndex());
+      onImported.accept(page, view);
       choices.settlePage(page, finalized, epoch.getSelfIndex());
     }
-    if (pendingReadCount == 0) {
-      epoch.context().requestAdvance();
-    }
+  }
+
+  /** See {@code Replica.findBlankPositions}. Requires the confirmed fence. */
+  void findBlankPositions(long number, Consumer<Optional<BitSet>> onResult) {
+    PageChoices scanned =
+        new PageChoices(getEpoch.get().getFinalizedState().findPage(number).orElseThrow(), true);
+    requestJournaledChoices(
+        getEpoch.get(),
+        scanned,
+        result -> onResult.accept(result.map(journaled -> listBlankPositions(scanned, journaled))));
+  }
+
+  private BitSet listBlankPositions(PageChoices scanned, BallotResult.Choices journaled) {
+    CastingEpoch epoch = getEpoch.get();
+    long timestampMs = epoch.getFinalizedState().timestampMs();
+    BitSet positions = new BitSet();
+    importChoices(
+        scanned,
+        journaled,
+        (page, view) ->
+            positions.or(page.listBlankPositions(view, epoch.getSelfIndex(), timestampMs)));
+    epoch.context().requestAdvance();
+    return positions;
   }
 }

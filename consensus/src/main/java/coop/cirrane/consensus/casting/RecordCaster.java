@@ -11,6 +11,9 @@ import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.engine.BlockOutcome;
 import coop.cirrane.ledger.engine.EngineState;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +87,19 @@ public final class RecordCaster implements Caster {
         endNumber,
         deferred.lastNumber());
     return ballots.collector.addChoices(deferred);
+  }
+
+  /** See {@code Replica.findBlankPositions}. */
+  public void findBlankPositions(long number, Consumer<Optional<BitSet>> onResult) {
+    if (ballots != null && fence.isConfirmed() && getEpoch().context().isOpen()) {
+      ballots.collector.findBlankPositions(number, onResult);
+    } else {
+      onResult.accept(Optional.empty());
+    }
+  }
+
+  public boolean hasUnvisitedOpenPages() {
+    return ballots != null && ballots.collector.hasUnvisitedOpenPages();
   }
 
   @Override

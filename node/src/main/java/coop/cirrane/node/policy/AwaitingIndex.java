@@ -2,9 +2,9 @@ package coop.cirrane.node.policy;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
-import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.node.policy.AwaitingBatch.State;
+import coop.cirrane.ledger.PackedBatch;
+import coop.cirrane.node.policy.AwaitingPage.State;
 import coop.cirrane.node.policy.rules.Action;
 import coop.cirrane.node.policy.rules.LedgerView;
 import coop.cirrane.node.policy.rules.Verdict;
@@ -19,22 +19,24 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The ballots that the rules have deferred, in the order of the chain. It is rebuilt after a
- * restart. An operation costs in proportion to the positions that it names or returns.
+ * The ballots that the rules have deferred, in the order of the chain. The replica's scan rebuilds
+ * it after a restart. An operation costs in proportion to the positions that it names or returns.
  */
 final class AwaitingIndex {
-  /** How long a batch without open positions stays, for late ballots. */
+  /** How long a page without open positions stays at least, for late ballots. */
   static final long LATE_RETENTION_MS = 60_000;
 
-  /** Bounds the batches that are kept longer, by their positions. */
-  static final int MAX_RETAINED_POSITION_COUNT = 262_144;
+  /** Bounds the pages that are kept longer. A unit is about 200 bytes, or one awaited answer. */
+  static final int MAX_RETAINED_LOAD = 131_072;
 
-  /** What a retained batch counts at least. */
-  private static final int MIN_RETAINED_SIZE = 64;
+  private static final int LOAD_PER_PAGE = 8;
+  private static final int POSITIONS_PER_LOAD = 64;
 
   /** A failed rule's message can quote a proposal, so the reasons need a bound. */
   private static final int MAX_REASON_COUNT = 2_048;
@@ -42,63 +44,68 @@ final class AwaitingIndex {
   private static final int MAX_REASON_LENGTH = 400;
   private static final String UNKNOWN_REASON = "not stored; policy test shows it";
 
-  private final NavigableMap<Long, AwaitingBatch> openBatches = new TreeMap<>();
-  private final Map<Digest, AwaitingBatch> batchesByHash = new HashMap<>();
+  private final NavigableMap<Long, AwaitingPage> openPages = new TreeMap<>();
+  private final NavigableMap<Long, AwaitingPage> pagesByFirstNumber = new TreeMap<>();
 
-  /** The removal times of the batches without open positions, earliest first. */
-  private final SequencedMap<AwaitingBatch, Long> closedBatches = new LinkedHashMap<>();
+  /** The removal times of the pages without open positions, earliest first. */
+  private final SequencedMap<AwaitingPage, Long> closedPages = new LinkedHashMap<>();
 
   private final int[] openCounts = new int[State.values().length];
+  private final int[] decidedCounts = new int[State.values().length];
   private final List<String> reasons = Lists.newArrayList(UNKNOWN_REASON);
   private final Map<String, Integer> reasonIndexes = new HashMap<>();
   private final LongSupplier clockMs;
-  private int retainedPositionCount;
+  private int retainedLoad;
 
-  /** The outcomes of the entries below this index are in {@link AwaitingBatch#decidedPositions}. */
+  /** The outcomes of the entries below this index are in {@link AwaitingPage#decidedPositions}. */
   private long knownLedgerSize;
 
   /** An open position, as the operator sees it. */
-  record Item(BallotCursor cursor, State state, String reason) {}
+  record Item(PackedBatch batch, BallotCursor cursor, State state, String reason) {}
 
   AwaitingIndex(LongSupplier clockMs) {
     this.clockMs = clockMs;
   }
 
   /**
-   * Adds a batch with the positions that await the rules. A known batch keeps its states, since a
-   * choice on a blank position may be on its way to the replica. Returns whether the batch is new.
+   * Lets the rules judge the {@code positions} that wait for nothing yet, and returns the page that
+   * holds them. That is an earlier one than {@code candidate} if the page is known.
    */
-  boolean addBatch(AwaitingBatch candidate, BitSet positions) {
-    AwaitingBatch known = batchesByHash.putIfAbsent(candidate.openingHash, candidate);
-    AwaitingBatch batch = known == null ? candidate : known;
-    candidate.decidedPositions.stream().forEach(position -> markDecided(batch, position));
-    if (known == null) {
-      positions.stream().forEach(position -> setState(batch, position, State.RULES));
-      batch.wasDecidedWhenAdded = batch.openCount == 0;
+  AwaitingPage addPage(AwaitingPage candidate, BitSet positions) {
+    AwaitingPage page = pagesByFirstNumber.computeIfAbsent(candidate.firstNumber, _ -> candidate);
+    for (int next = positions.nextSetBit(0); next >= 0; next = positions.nextSetBit(next + 1)) {
+      if (page.getState(next) == State.NONE) {
+        setState(page, next, State.RULES);
+      }
     }
-    return known == null;
+    return page;
   }
 
-  Optional<AwaitingBatch> findBatch(Digest openingHash) {
-    return Optional.ofNullable(batchesByHash.get(openingHash));
+  @Nullable AwaitingPage findPage(long number) {
+    Map.Entry<Long, AwaitingPage> entry = pagesByFirstNumber.floorEntry(number);
+    return entry != null && number < entry.getValue().getEndNumber() ? entry.getValue() : null;
   }
 
-  /** Returns the first batch with an open position above {@code height}. */
-  Optional<AwaitingBatch> findOpenBatchAfter(long height) {
-    return Optional.ofNullable(openBatches.higherEntry(height)).map(Map.Entry::getValue);
+  int countPages() {
+    return pagesByFirstNumber.size();
   }
 
-  List<AwaitingBatch> listClosedBatches() {
-    return List.copyOf(closedBatches.keySet());
+  /** Returns the first page with an open position above {@code height}. */
+  Optional<AwaitingPage> findOpenBatchAfter(long height) {
+    return Optional.ofNullable(openPages.higherEntry(height)).map(Map.Entry::getValue);
+  }
+
+  List<AwaitingPage> listClosedPages() {
+    return List.copyOf(closedPages.keySet());
   }
 
   long getLastOpenHeight() {
-    return openBatches.isEmpty() ? 0 : openBatches.lastKey();
+    return openPages.isEmpty() ? 0 : openPages.lastKey();
   }
 
-  void defer(AwaitingBatch batch, int position, Verdict verdict) {
-    setState(batch, position, verdict.action() == Action.WEBHOOK ? State.WEBHOOK : State.OPERATOR);
-    batch.reasonIndexes[position] = (char) storeReason(verdict.reason());
+  void defer(AwaitingPage page, int position, Verdict verdict) {
+    setState(page, position, verdict.action() == Action.WEBHOOK ? State.WEBHOOK : State.OPERATOR);
+    page.reasonIndexes[position] = (char) storeReason(verdict.reason());
   }
 
   private int storeReason(String fullReason) {
@@ -112,40 +119,63 @@ final class AwaitingIndex {
     return index == null ? 0 : index;
   }
 
-  void setState(AwaitingBatch batch, int position, State state) {
-    countPosition(batch, position, -1);
-    batch.states[position] = (byte) state.ordinal();
-    countPosition(batch, position, 1);
-    updateMembership(batch);
+  void setState(AwaitingPage page, int position, State state) {
+    countPosition(page, position, -1);
+    page.states[position] = (byte) state.ordinal();
+    countPosition(page, position, 1);
+    updateMembership(page);
   }
 
-  void markDecided(AwaitingBatch batch, int position) {
-    countPosition(batch, position, -1);
-    batch.decidedPositions.set(position);
-    countPosition(batch, position, 1);
-    updateMembership(batch);
+  void markDecided(AwaitingPage page, int position) {
+    countPosition(page, position, -1);
+    page.decidedPositions.set(position);
+    countPosition(page, position, 1);
+    updateMembership(page);
   }
 
-  private void countPosition(AwaitingBatch batch, int position, int increment) {
-    if (batch.isOpenAndAwaiting(position)) {
-      batch.openCount += increment;
-      openCounts[batch.states[position]] += increment;
+  private void countPosition(AwaitingPage page, int position, int increment) {
+    int ordinal = page.states[position];
+    page.stateCounts[ordinal] = (short) (page.stateCounts[ordinal] + increment);
+    if (page.isOpenAndAwaiting(position)) {
+      page.openCount += increment;
+      openCounts[ordinal] += increment;
+    } else if (page.getState(position) != State.NONE && page.decidedPositions.get(position)) {
+      decidedCounts[ordinal] += increment;
     }
   }
 
-  private void updateMembership(AwaitingBatch batch) {
-    if (batch.isRemoved || (batch.isListed && batch.openCount > 0)) {
+  private void updateMembership(AwaitingPage page) {
+    if (page.isRemoved || (page.isListed && page.openCount > 0)) {
       return;
     }
-    batch.isListed = batch.openCount > 0;
-    if (batch.isListed) {
-      closedBatches.remove(batch);
-      openBatches.put(batch.height, batch);
-    } else if (!closedBatches.containsKey(batch)) {
-      openBatches.remove(batch.height);
-      batch.closedMs = clockMs.getAsLong();
-      closedBatches.put(batch, batch.closedMs + LATE_RETENTION_MS);
+    if (page.isListed) {
+      openPages.remove(page.height);
     }
+    page.isListed = page.openCount > 0;
+    if (page.isListed) {
+      closedPages.remove(page);
+      openPages.put(page.height, page);
+    } else if (page.countState(State.NONE) == page.size()) {
+      removePage(page);
+    } else if (!closedPages.containsKey(page)) {
+      closedPages.put(page, clockMs.getAsLong() + LATE_RETENTION_MS);
+    }
+  }
+
+  /** Requires that the page has no open position. Its positions then wait for nothing. */
+  void removePage(AwaitingPage page) {
+    page.isRemoved = true;
+    pagesByFirstNumber.remove(page.firstNumber, page);
+    closedPages.remove(page);
+    setRetainedLoad(page, 0);
+    for (int position = 0; page.countState(State.NONE) < page.size(); position++) {
+      setState(page, position, State.NONE);
+    }
+  }
+
+  private void setRetainedLoad(AwaitingPage page, int load) {
+    retainedLoad += load - page.retainedLoad;
+    page.retainedLoad = load;
   }
 
   void onLedgerSize(long ledgerSize) {
@@ -154,31 +184,33 @@ final class AwaitingIndex {
 
   /** Returns the view by which the rules and the webhook judge the proposal at {@code position}. */
   LedgerView createView(
-      LedgerViews.FinalView ledger, AwaitingBatch batch, int position, SignedProposal proposal) {
-    return new LedgerViews.DeferredView(ledger, batch, position, proposal, knownLedgerSize);
+      LedgerViews.FinalView ledger, AwaitingPage page, int position, SignedProposal proposal) {
+    return new LedgerViews.DeferredView(ledger, page, position, proposal, knownLedgerSize);
   }
 
   /**
-   * Forgets the batches that have had no open position for {@link #LATE_RETENTION_MS}. It keeps
-   * those that match {@code needsChoice} for another such interval, while there is space.
+   * Forgets the pages that have had no open position for {@link #LATE_RETENTION_MS}. Until its last
+   * deadline, one with an unsent choice stays, and one that matches {@code needsChoice} stays or,
+   * beyond {@link #MAX_RETAINED_LOAD}, goes to {@code postponePage}.
    */
-  void removeClosedBatches(Predicate<AwaitingBatch> needsChoice) {
+  void removeClosedPages(
+      long ledgerTimeMs, Predicate<AwaitingPage> needsChoice, Consumer<AwaitingPage> postponePage) {
     long nowMs = clockMs.getAsLong();
-    while (!closedBatches.isEmpty() && closedBatches.firstEntry().getValue() <= nowMs) {
-      AwaitingBatch batch = closedBatches.pollFirstEntry().getKey();
-      int size = Math.max(batch.size(), MIN_RETAINED_SIZE);
-      retainedPositionCount -= batch.isRetained ? size : 0;
-      batch.isRetained =
-          retainedPositionCount + size <= MAX_RETAINED_POSITION_COUNT && needsChoice.test(batch);
-      if (batch.isRetained) {
-        retainedPositionCount += size;
-        closedBatches.put(batch, nowMs + LATE_RETENTION_MS);
+    while (!closedPages.isEmpty() && closedPages.firstEntry().getValue() <= nowMs) {
+      AwaitingPage page = closedPages.firstEntry().getKey();
+      int waitingCount = page.size() - page.countState(State.NONE);
+      setRetainedLoad(page, LOAD_PER_PAGE + page.size() / POSITIONS_PER_LOAD + waitingCount);
+      if (page.lastDeadlineMs < ledgerTimeMs
+          || !(page.hasUnsentChoice() || needsChoice.test(page))) {
+        removePage(page);
+      } else if (page.hasUnsentChoice() || retainedLoad <= MAX_RETAINED_LOAD) {
+        closedPages.putLast(page, nowMs + LATE_RETENTION_MS);
       } else {
-        batch.isRemoved = true;
-        batchesByHash.remove(batch.openingHash);
+        removePage(page);
+        postponePage.accept(page);
       }
     }
-    if (batchesByHash.isEmpty() && !reasonIndexes.isEmpty()) {
+    if (pagesByFirstNumber.isEmpty() && !reasonIndexes.isEmpty()) {
       reasons.subList(1, reasons.size()).clear();
       reasonIndexes.clear();
     }
@@ -186,6 +218,13 @@ final class AwaitingIndex {
 
   int countOpen(State state) {
     return openCounts[state.ordinal()];
+  }
+
+  /** Returns the decided positions that wait for this node, not for the webhook or the operator. */
+  int countLateBacklog() {
+    return Arrays.stream(decidedCounts).sum()
+        - decidedCounts[State.ANSWER.ordinal()]
+        - decidedCounts[State.OPERATOR.ordinal()];
   }
 
   int countOpen() {
@@ -198,16 +237,16 @@ final class AwaitingIndex {
   List<Item> listOpen(BallotCursor after, int offset, int limit) {
     List<Item> items = new ArrayList<>();
     int skipCount = offset;
-    for (AwaitingBatch batch : openBatches.tailMap(after.height(), true).values()) {
-      boolean isPartial = batch.height == after.height();
-      if (!isPartial && skipCount >= batch.openCount) {
-        skipCount -= batch.openCount;
+    for (AwaitingPage page : openPages.tailMap(after.height(), true).values()) {
+      boolean isPartial = page.height == after.height();
+      if (!isPartial && skipCount >= page.openCount) {
+        skipCount -= page.openCount;
         continue;
       }
       for (int position = isPartial ? after.position() + 1 : 0;
-          position < batch.size();
+          position < page.size();
           position++) {
-        if (!batch.isOpenAndAwaiting(position)) {
+        if (!page.isOpenAndAwaiting(position)) {
           continue;
         }
         if (skipCount > 0) {
@@ -216,9 +255,10 @@ final class AwaitingIndex {
         }
         items.add(
             new Item(
-                new BallotCursor(batch.height, position),
-                batch.getState(position),
-                reasons.get(batch.reasonIndexes[position])));
+                page.batch,
+                new BallotCursor(page.height, position),
+                page.getState(position),
+                reasons.get(page.reasonIndexes[position])));
         if (items.size() == limit) {
           return items;
         }

@@ -1,11 +1,11 @@
 package coop.cirrane.node.policy;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.collect.Maps;
 import coop.cirrane.consensus.Replica;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ApiLimits;
@@ -14,32 +14,25 @@ import coop.cirrane.core.api.KeySchedule;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.json.Json;
-import coop.cirrane.ledger.LedgerState;
-import coop.cirrane.ledger.OpenPosition;
-import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
+import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.node.api.ApiRequest;
 import coop.cirrane.node.api.ApiResponse;
 import coop.cirrane.node.api.ReplicaGateway;
 import coop.cirrane.node.api.Router;
 import coop.cirrane.node.api.ScheduleReader;
 import coop.cirrane.node.policy.ManualVoting.Result;
+import coop.cirrane.node.policy.VoteTargets.Target;
 import coop.cirrane.node.policy.rules.Action;
 import coop.cirrane.node.policy.rules.PolicyJson;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 
 /** The operator's HTTP routes for manual voting. */
 public record BallotRoutes(
-    String nodeId,
-    PolicyEngine engine,
-    ReplicaGateway gateway,
-    DecidedProposals decidedProposals,
-    LedgerArchive archive) {
+    String nodeId, PolicyEngine engine, ReplicaGateway gateway, LedgerArchive archive) {
   public static final String PATH = "/v1/operator/ballots";
 
   public void register(Router router) {
@@ -52,9 +45,12 @@ public record BallotRoutes(
         request.findText("after").map(BallotCursor::parse).orElse(BallotCursor.START);
     int offset = (int) request.getInteger("offset", 0, Integer.MAX_VALUE, 0);
     int limit = (int) request.getInteger("limit", 1, ApiLimits.MAX_PAGE_SIZE, 100);
-    awaitPolicy();
+    awaitLedger();
+    if (gateway.call(Replica::hasUnvisitedOpenPages).join()) {
+      throw new ApiException(ErrorCode.UNAVAILABLE, "the node is still reading the open proposals");
+    }
     ManualVoting voting = engine.getManualVoting();
-    ManualVoting.Page page = voting.selectPage(after, offset, limit).join();
+    ManualVoting.Selection page = voting.selectPage(after, offset, limit).join();
     ScheduleReader schedules = new ScheduleReader(archive, gateway.readPresentTime());
     return gateway.runQuery(
         request,
@@ -97,14 +93,12 @@ public record BallotRoutes(
     }
   }
 
-  /** Waits until the policy has been told of every open proposal that a client has seen. */
-  private void awaitPolicy() {
+  /** Waits until the finalized state has every proposal that a client has seen. */
+  private void awaitLedger() {
     gateway.awaitBarrier();
-    if (gateway.readState(LedgerState::hasQueuedWork)) {
-      throw new ApiException(ErrorCode.UNAVAILABLE, "an epoch change is in progress");
-    }
-    if (gateway.call(Replica::hasUnaskedFinalBatches).join()) {
-      throw new ApiException(ErrorCode.UNAVAILABLE, "the node is still reading the open proposals");
+    if (!gateway.readState(EngineState.class::isInstance)) {
+      throw new ApiException(
+          ErrorCode.UNAVAILABLE, "the ledger takes no votes until its upgrade is complete");
     }
   }
 
@@ -123,55 +117,40 @@ public record BallotRoutes(
             .map(id -> Digest.parseHex("a proposal ID", id.asText()))
             .distinct()
             .toList();
-    awaitPolicy();
-    RecordedChoices recorded = gateway.readState(state -> new RecordedChoices(state, proposalIds));
-    Map<Digest, Optional<OpenPosition>> positions = recorded.getPositions();
-    if (positions.containsValue(Optional.empty())) {
-      gateway.awaitBarrier(); // The state can hold an outcome that no stored head covers yet.
-    }
-    Map<Digest, Result> results = new HashMap<>();
-    Map<Digest, Choice> recordedChoices = new HashMap<>();
-    List<ManualVoting.Target> targets =
-        gateway.runQuery(
-            request,
-            () -> {
-              recordedChoices.putAll(recorded.readChoices(archive, nodeId));
-              return findTargets(positions, choice, id -> results.put(id, Result.UNAVAILABLE));
-            });
-    results.putAll(engine.getManualVoting().castVotes(targets, gateway.readPresentTime()).join());
+    List<Target> targets = findTargets(request, proposalIds, choice);
+    Map<Digest, Result> results =
+        engine.getManualVoting().castVotes(targets, choice, gateway.readPresentTime()).join();
     ObjectNode response = createResponse();
     ArrayNode rows = response.putArray("results");
-    for (Digest proposalId : proposalIds) {
+    for (Target target : targets) {
+      Choice recorded = target.recordedChoice();
       rows.addObject()
-          .put("proposal_id", proposalId.toHex())
-          .put("result", Json.toName(results.getOrDefault(proposalId, Result.NOT_AWAITING)))
-          .put(
-              "recorded_choice",
-              Optional.ofNullable(recordedChoices.get(proposalId)).map(Json::toName).orElse(null));
+          .put("proposal_id", target.proposalId().toHex())
+          .put("result", Json.toName(requireNonNull(results.get(target.proposalId()))))
+          .put("recorded_choice", recorded == Choice.BLANK ? null : Json.toName(recorded));
     }
     return ApiResponse.createJson(response);
   }
 
-  private List<ManualVoting.Target> findTargets(
-      Map<Digest, Optional<OpenPosition>> positions,
-      Choice choice,
-      Consumer<Digest> onUnavailable) {
-    List<ManualVoting.Target> targets =
-        engine
-            .getManualVoting()
-            .createOpenTargets(
-                positions.values().stream().flatMap(Optional::stream).toList(), choice);
-    for (Digest id : Maps.filterValues(positions, Optional::isEmpty).keySet()) {
-      try {
-        decidedProposals
-            .find(id)
-            .ifPresent(
-                decision -> targets.add(ManualVoting.createLateTarget(id, decision, choice)));
-      } catch (HistoryUnavailableException e) {
-        onUnavailable.accept(id);
+  private List<Target> findTargets(ApiRequest request, List<Digest> proposalIds, Choice choice)
+      throws InterruptedException {
+    awaitLedger();
+    VoteTargets lookup = engine.getManualVoting().startLookup(proposalIds, this::awaitOnReplica);
+    if (!lookup.locateOpenProposals()) {
+      gateway.awaitBarrier(); // The state can hold an outcome that no stored head covers yet.
+      if (gateway.runQuery(request, lookup::readOutcomes)) {
+        lookup.locateDecidedProposals();
       }
     }
-    return targets;
+    return gateway.runQuery(request, () -> lookup.createTargets(choice));
+  }
+
+  private void awaitOnReplica(Runnable task) {
+    gateway.readState(
+        _ -> {
+          task.run();
+          return true;
+        });
   }
 
   private ObjectNode createResponse() {

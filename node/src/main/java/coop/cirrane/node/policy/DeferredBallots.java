@@ -1,69 +1,77 @@
 package coop.cirrane.node.policy;
 
-import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.node.policy.AwaitingBatch.State;
+import coop.cirrane.node.policy.AwaitingPage.State;
+import coop.cirrane.node.policy.rules.LedgerView;
 import coop.cirrane.node.policy.rules.RuleSet;
 import coop.cirrane.node.policy.rules.Verdict;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * Applies the rules to the final batches on which this node has blank positions, and routes each
+ * Applies the rules to the final pages on which this node has blank positions, and routes each
  * position to the replica, the webhook or the operator. A rule's decision to defer stands until the
  * policy changes. The policy thread owns all of it.
  */
 final class DeferredBallots {
 
-  /** An older batch is part of a backlog, which is evaluated between the tasks of new ones. */
+  /** An older page is part of a backlog, which is evaluated between the tasks of new ones. */
   private static final long MAX_FRESH_AGE_MS = 10_000;
 
-  static final long UNREADABLE_RETRY_MS = 5_000;
+  private static final long UNREADABLE_RETRY_MS = 5_000;
+
+  /** From this many decided positions that wait for this node, further pages are postponed. */
+  static final int MAX_LATE_BACKLOG = 8_192;
+
+  /** The pace at which the rules judge decided pages. A page counts as 32 more positions. */
+  private static final int LATE_POSITIONS_PER_MS = 8;
+
+  private static final int POSITIONS_PER_PAGE = 32;
 
   final AwaitingIndex index;
+  final ChoiceSender sender;
+  final PageLoader loader;
   private final PolicyThread thread;
-  private final ReplicaAccess replica;
   private final LedgerViews.FinalView ledger;
   private final ManualVoteStore votes;
   private final WebhookRequest.Origin origin;
   private final RuleFailures ruleFailures;
-  private final EarlierBallotChecker earlierBallotChecker;
-  private final Queue<AwaitingBatch> backlog = new ArrayDeque<>();
+  private final Queue<AwaitingPage> backlog = new ArrayDeque<>();
+  private final SequencedSet<AwaitingPage> lateBacklog = new LinkedHashSet<>();
   private RuleSet rules;
   private Optional<WebhookDispatcher> webhook;
 
-  /** The open batches above the first height and up to the second still follow earlier rules. */
+  /** The open pages above the first height and up to the second still follow earlier rules. */
   private long reloadedHeight;
 
   private long lastReloadHeight;
   private boolean isBacklogScheduled;
+  private boolean isLateBacklogScheduled;
 
   DeferredBallots(
       PolicyThread thread,
       ReplicaAccess replica,
       LedgerViews.FinalView ledger,
       ManualVoteStore votes,
-      DecidedProposals decidedProposals,
       RuleFailures ruleFailures,
       WebhookRequest.Origin origin,
       RuleSet rules) {
     this.thread = thread;
-    this.replica = replica;
     this.ledger = ledger;
     this.votes = votes;
     this.ruleFailures = ruleFailures;
     this.rules = rules;
     index = new AwaitingIndex(thread::getElapsedMs);
-    earlierBallotChecker =
-        new EarlierBallotChecker(thread, replica, index, decidedProposals, this::addToBacklog);
+    sender = new ChoiceSender(thread, replica, index);
+    loader = new PageLoader(thread, replica, this::addLoadedPage, this::hasLateCapacity);
     this.origin = origin;
     webhook = createDispatcher();
   }
@@ -71,69 +79,63 @@ final class DeferredBallots {
   private Optional<WebhookDispatcher> createDispatcher() {
     return rules
         .findWebhook()
-        .map(_ -> new WebhookDispatcher(thread, this::castAnswers, ledger, index, origin, rules));
-  }
-
-  /** A question can outlive its batch in {@link #index}, so only the store shows a manual vote. */
-  private void castAnswers(List<DeferredChoice> answers) {
-    replica
-        .castBallots()
-        .accept(
-            answers.stream()
-                .filter(answer -> votes.getChoice(answer.proposalId()) == Choice.BLANK)
-                .toList());
+        .map(_ -> new WebhookDispatcher(thread, sender, ledger, index, origin, rules));
   }
 
   void close() {
     webhook.ifPresent(WebhookDispatcher::close);
   }
 
-  void addBatch(BlankPositions blanks) {
-    if (!index.addBatch(blanks.batch, blanks.positions)) {
-      return;
-    }
-    AwaitingBatch batch = blanks.batch;
-    if (!batch.uncheckedPositions.isEmpty()) {
-      earlierBallotChecker.addBatch(batch);
-    }
-    if (ledger.getTimeMs() - batch.openedMs > MAX_FRESH_AGE_MS) {
-      addToBacklog(batch);
-      return;
-    }
-    if (blanks.hasVerdictsOf(rules)) {
-      batch.unconditionalPositions.or(blanks.unconditionalPositions);
-      for (int position = 0; position < batch.size(); position++) {
-        Verdict verdict = blanks.findVerdict(position);
-        if (verdict != null && blanks.positions.get(position)) {
-          ruleFailures.recordVerdict(rules, verdict, batch.openedMs);
-          index.defer(batch, position, verdict);
-        }
-      }
-    }
-    evaluateBatch(batch, state -> state == State.RULES);
-    if (batch.hasState(State.WEBHOOK)) {
-      webhook.orElseThrow().addCommitted(batch);
+  /** Takes a final page about which the replica has asked. */
+  void addPage(BlankPositions blanks) {
+    AwaitingPage page = blanks.page;
+    if (page.decidedPositions.cardinality() == page.size() && !hasLateCapacity()) {
+      loader.postponePage(page);
+    } else {
+      addLoadedPage(blanks);
     }
   }
 
-  /** Adds the blank {@code positions} of a batch that has left the state. */
-  void addDecidedBatch(AwaitingBatch batch, BitSet positions) {
-    batch.decidedPositions.or(positions);
-    if (!positions.isEmpty() && index.addBatch(batch, positions)) {
-      addToBacklog(batch);
+  private boolean hasLateCapacity() {
+    return index.countLateBacklog() < MAX_LATE_BACKLOG && rules.findLoadError().isEmpty();
+  }
+
+  private void addLoadedPage(BlankPositions blanks) {
+    index.onLedgerSize(blanks.ledgerSize);
+    if (blanks.positions.isEmpty()) {
+      return;
+    }
+    AwaitingPage page = index.addPage(blanks.page, blanks.positions);
+    if (!blanks.hasVerdictsOf(rules) || ledger.getTimeMs() - page.openedMs > MAX_FRESH_AGE_MS) {
+      addToBacklog(page);
+      return;
+    }
+    for (int position = 0; position < page.size(); position++) {
+      Verdict verdict = blanks.findVerdict(position);
+      if (verdict != null && page.getState(position) == State.RULES) {
+        ruleFailures.recordVerdict(rules, verdict, page.openedMs);
+        index.defer(page, position, verdict);
+      }
+    }
+    if (page.hasState(State.RULES)) {
+      evaluatePage(page, state -> state == State.RULES);
+    }
+    if (page.hasState(State.WEBHOOK)) {
+      webhook.orElseThrow().addCommitted(page);
     }
   }
 
   void onEntries(List<Entry> entries) {
-    AwaitingBatch batch = null;
+    AwaitingPage page = null;
     for (Entry entry : entries) {
       index.onLedgerSize(entry.index() + 1);
-      if (entry.content() instanceof Entry.Decision decision) {
-        if (batch == null || !batch.openingHash.equals(decision.openingHash())) {
-          batch = index.findBatch(decision.openingHash()).orElse(null);
+      if (entry.content() instanceof Entry.Decision decision && decision.count().isPresent()) {
+        long number = decision.count().get().proposalNumber();
+        if (page == null || page.firstNumber != number - decision.position()) {
+          page = index.findPage(number);
         }
-        if (batch != null) {
-          index.markDecided(batch, decision.position());
+        if (page != null) {
+          index.markDecided(page, decision.position());
         }
       }
     }
@@ -145,41 +147,65 @@ final class DeferredBallots {
     webhook = createDispatcher();
     reloadedHeight = -1;
     lastReloadHeight = index.getLastOpenHeight();
-    for (AwaitingBatch batch : index.listClosedBatches()) {
-      IntStream.range(0, batch.size())
-          .filter(position -> batch.getState(position) != State.NONE)
-          .forEach(position -> index.setState(batch, position, State.RULES));
-      backlog.add(batch);
+    for (AwaitingPage page : index.listClosedPages()) {
+      IntStream.range(0, page.size())
+          .filter(position -> page.getState(position).needsChoice())
+          .forEach(position -> index.setState(page, position, State.RULES));
+      addToBacklog(page);
     }
     scheduleBacklog();
   }
 
-  private void addToBacklog(AwaitingBatch batch) {
-    backlog.add(batch);
-    scheduleBacklog();
+  private void addToBacklog(AwaitingPage page) {
+    if (page.openCount > 0) {
+      backlog.add(page);
+      scheduleBacklog();
+    } else {
+      lateBacklog.add(page);
+      if (!isLateBacklogScheduled) {
+        isLateBacklogScheduled = true;
+        thread.execute(this::evaluateLatePage);
+      }
+    }
+  }
+
+  /** Decided pages wait for the open ones, and then take a bounded share of the time. */
+  private void evaluateLatePage() {
+    isLateBacklogScheduled = !lateBacklog.isEmpty();
+    if (!isLateBacklogScheduled) {
+      return;
+    }
+    long startMs = thread.getElapsedMs();
+    int positionCount = POSITIONS_PER_PAGE;
+    if (!isBacklogScheduled) {
+      AwaitingPage page = lateBacklog.removeFirst();
+      positionCount += page.countState(State.RULES);
+      evaluateOldPage(page, state -> state == State.RULES);
+    }
+    thread.scheduleNextStep(this::evaluateLatePage, startMs, positionCount / LATE_POSITIONS_PER_MS);
   }
 
   private void scheduleBacklog() {
     if (!isBacklogScheduled) {
       isBacklogScheduled = true;
-      thread.execute(this::evaluateBacklogBatch);
+      thread.execute(this::evaluateBacklogPage);
     }
   }
 
-  private void evaluateBacklogBatch() {
+  private void evaluateBacklogPage() {
     isBacklogScheduled = false;
-    AwaitingBatch stale =
+    AwaitingPage stale =
         reloadedHeight < lastReloadHeight
             ? index
                 .findOpenBatchAfter(reloadedHeight)
-                .filter(batch -> batch.height <= lastReloadHeight)
+                .filter(page -> page.height <= lastReloadHeight)
                 .orElse(null)
             : null;
     if (stale != null) {
       reloadedHeight = stale.height;
-      evaluateOldBatch(stale, state -> state != State.NONE);
+      evaluateOldPage(stale, State::needsChoice);
     } else if (!backlog.isEmpty()) {
-      evaluateOldBatch(backlog.remove(), state -> state == State.RULES);
+      evaluateOldPage(backlog.remove(), state -> state == State.RULES);
     } else {
       lastReloadHeight = reloadedHeight;
       return;
@@ -187,77 +213,67 @@ final class DeferredBallots {
     scheduleBacklog();
   }
 
-  private void evaluateOldBatch(AwaitingBatch batch, Predicate<State> isSelected) {
-    batch.unconditionalPositions.clear();
-    evaluateBatch(batch, isSelected);
-    if (batch.hasState(State.WEBHOOK)) {
-      webhook.ifPresent(dispatcher -> dispatcher.addBacklog(batch, 0));
+  private void evaluateOldPage(AwaitingPage page, Predicate<State> isSelected) {
+    page.unconditionalPositions.clear();
+    evaluatePage(page, isSelected);
+    if (page.hasState(State.WEBHOOK)) {
+      webhook.ifPresent(dispatcher -> dispatcher.addBacklog(page, 0));
     }
   }
 
-  private void evaluateBatch(AwaitingBatch batch, Predicate<State> isSelected) {
-    List<DeferredChoice> choices = new ArrayList<>();
+  private void evaluatePage(AwaitingPage page, Predicate<State> isSelected) {
     boolean isReadable = true;
-    for (int position = 0; position < batch.size() && !batch.isRemoved; position++) {
-      if (!isSelected.test(batch.getState(position)) || batch.uncheckedPositions.get(position)) {
-        continue;
-      }
-      SignedProposal proposal = isReadable ? batch.findProposal(position) : null;
-      if (proposal == null) {
-        isReadable = false;
-        index.setState(batch, position, State.RULES);
-        continue;
-      }
-      Choice choice = votes.getChoice(proposal.id());
-      if (choice == Choice.BLANK) {
-        Verdict verdict =
-            rules.evaluate(
-                proposal.proposal(),
-                proposal.id(),
-                index.createView(ledger, batch, position, proposal));
-        ruleFailures.recordVerdict(rules, verdict, batch.openedMs);
-        choice = verdict.action().toChoice();
-        if (choice == Choice.BLANK) {
-          index.defer(batch, position, verdict);
-          continue;
+    for (int position = 0; position < page.size(); position++) {
+      if (isSelected.test(page.getState(position))) {
+        SignedProposal proposal = isReadable ? page.findProposal(position) : null;
+        if (proposal == null) {
+          isReadable = false;
+          index.setState(page, position, State.RULES);
+        } else {
+          evaluateProposal(page, position, proposal);
         }
       }
-      index.setState(batch, position, State.NONE);
-      choices.add(batch.createChoice(position, proposal, choice));
     }
-    if (!isReadable) {
-      thread.schedule(() -> addToBacklog(batch), UNREADABLE_RETRY_MS);
+    sender.sendChoices();
+    if (isReadable) {
+      return;
     }
-    if (!choices.isEmpty()) {
-      replica.castBallots().accept(choices);
+    if (page.openCount > 0 || page.hasUnsentChoice()) {
+      thread.schedule(() -> addToBacklog(page), UNREADABLE_RETRY_MS);
+    } else {
+      index.removePage(page);
+      loader.postponePage(page);
     }
+  }
+
+  private void evaluateProposal(AwaitingPage page, int position, SignedProposal proposal) {
+    Choice choice = votes.getChoice(proposal.id());
+    if (choice == Choice.BLANK) {
+      LedgerView view = index.createView(ledger, page, position, proposal);
+      Verdict verdict = rules.evaluate(proposal.proposal(), proposal.id(), view);
+      ruleFailures.recordVerdict(rules, verdict, page.openedMs);
+      choice = verdict.action().toChoice();
+      if (choice == Choice.BLANK) {
+        index.defer(page, position, verdict);
+        return;
+      }
+    }
+    sender.addChoice(page, position, choice);
   }
 
   /** Does the work that time alone makes due. */
-  void onTick() {
-    index.removeClosedBatches(this::awaitsAutomaticChoice);
-    webhook.ifPresent(WebhookDispatcher::onTick);
+  void processTimers() {
+    index.removeClosedPages(ledger.getTimeMs(), this::awaitsAutomaticChoice, loader::postponePage);
+    loader.resumeLoading();
+    webhook.ifPresent(WebhookDispatcher::processTimers);
   }
 
   /** The operator's positions await the rules again while the policy file is invalid. */
-  private boolean awaitsAutomaticChoice(AwaitingBatch batch) {
-    return batch.hasState(State.RULES)
-        || batch.hasState(State.WEBHOOK)
-        || batch.hasState(State.ANSWER)
-        || (batch.hasState(State.OPERATOR) && rules.findLoadError().isPresent());
-  }
-
-  /** Returns the positions that await the rules, the webhook or a valid policy file. */
-  BitSet findAutomaticPositions(AwaitingBatch batch) {
-    BitSet positions = new BitSet();
-    if (awaitsAutomaticChoice(batch)) {
-      boolean isPolicyInvalid = rules.findLoadError().isPresent();
-      for (int position = 0; position < batch.size(); position++) {
-        State state = batch.getState(position);
-        positions.set(position, state == State.OPERATOR ? isPolicyInvalid : state != State.NONE);
-      }
-    }
-    return positions;
+  private boolean awaitsAutomaticChoice(AwaitingPage page) {
+    return page.hasState(State.RULES)
+        || page.hasState(State.WEBHOOK)
+        || page.hasState(State.ANSWER)
+        || (page.hasState(State.OPERATOR) && rules.findLoadError().isPresent());
   }
 
   int countWebhookRequests() {
@@ -273,6 +289,6 @@ final class DeferredBallots {
         webhook.map(WebhookDispatcher::getFailingMs).orElse(0L),
         index.countOpen(State.OPERATOR),
         index.countOpen(State.WEBHOOK) + index.countOpen(State.ANSWER),
-        index.findOpenBatchAfter(-1).map(batch -> Math.max(0, nowMs - batch.openedMs)).orElse(0L));
+        index.findOpenBatchAfter(-1).map(page -> Math.max(0, nowMs - page.openedMs)).orElse(0L));
   }
 }

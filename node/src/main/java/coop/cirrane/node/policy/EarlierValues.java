@@ -10,27 +10,24 @@ import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Reads a key as it was just before a proposal's outcome. Thread-safe. */
-@FunctionalInterface
-public interface EarlierValues {
-  /** Throws {@link HistoryUnavailableException} if this node lacks the outcome or that version. */
-  Optional<KeyValue> findValue(Digest proposalId, String type, String key);
+final class EarlierValues {
+  private EarlierValues() {}
 
-  static EarlierValues create(LedgerArchive archive) {
-    return (proposalId, type, key) -> {
-      OptionalLong endIndex = archive.findDecisionIndex(proposalId);
-      if (endIndex.isEmpty()) {
-        throw new HistoryUnavailableException("this node holds no outcome of " + proposalId);
+  /** Throws {@link HistoryUnavailableException} if this node lacks the outcome or that version. */
+  static Optional<KeyValue> findValue(
+      LedgerArchive archive, Digest proposalId, String type, String key) {
+    OptionalLong endIndex = archive.findDecisionIndex(proposalId);
+    if (endIndex.isEmpty()) {
+      throw new HistoryUnavailableException("this node holds no outcome of " + proposalId);
+    }
+    while (endIndex.isPresent()) {
+      EntryPage page =
+          archive.listLastEntries(EntryFilter.forKeyHistory(type, key), 0, endIndex.getAsLong(), 1);
+      if (!page.entries().isEmpty()) {
+        return Optional.of(page.entries().getFirst().toKeyValue(type, key));
       }
-      while (endIndex.isPresent()) {
-        EntryPage page =
-            archive.listLastEntries(
-                EntryFilter.forKeyHistory(type, key), 0, endIndex.getAsLong(), 1);
-        if (!page.entries().isEmpty()) {
-          return Optional.of(page.entries().getFirst().toKeyValue(type, key));
-        }
-        endIndex = page.nextIndex();
-      }
-      return Optional.empty();
-    };
+      endIndex = page.nextIndex();
+    }
+    return Optional.empty();
   }
 }

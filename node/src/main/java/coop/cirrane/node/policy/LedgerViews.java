@@ -81,7 +81,7 @@ final class LedgerViews {
 
     @Override
     public Optional<KeyValue> findValue(String type, String key) {
-      Optional<KeyValue> row = replica.findValue().apply(type, key);
+      Optional<KeyValue> row = replica.archive().findLatestValue(type, key);
       if (!GovernedValues.isGoverned(type)) {
         return row;
       }
@@ -122,18 +122,18 @@ final class LedgerViews {
     private final long knownLedgerSize;
     private final Set<Long> unresolvedIndexes = new HashSet<>();
 
-    /** The entries from {@code knownLedgerSize} on can hold an outcome that the batch lacks. */
+    /** The entries from {@code knownLedgerSize} on can hold an outcome that the page lacks. */
     DeferredView(
         FinalView finalView,
-        AwaitingBatch batch,
+        AwaitingPage page,
         int position,
         SignedProposal proposal,
         long knownLedgerSize) {
       this.finalView = finalView;
       this.proposal = proposal;
-      openedMs = batch.openedMs;
-      openingEpoch = batch.openingEpoch;
-      isDecided = batch.decidedPositions.get(position);
+      openedMs = page.openedMs;
+      openingEpoch = page.batch.openingHeader().epoch();
+      isDecided = page.decidedPositions.get(position);
       this.knownLedgerSize = knownLedgerSize;
     }
 
@@ -146,7 +146,7 @@ final class LedgerViews {
       try {
         // Other proposals than those on its key change a governed setting too.
         if (!GovernedValues.isGoverned(type)) {
-          return finalView.replica.earlierValues().findValue(proposal.id(), type, key);
+          return EarlierValues.findValue(finalView.replica.archive(), proposal.id(), type, key);
         }
       } catch (HistoryUnavailableException _) {
         // The value stays unresolved.
@@ -175,7 +175,8 @@ final class LedgerViews {
 
     @Override
     public List<Snapshot> listSnapshots() {
-      Snapshot opening = finalView.replica.findEpoch().apply(openingEpoch).orElseThrow().snapshot();
+      Snapshot opening =
+          finalView.replica.archive().findEpoch(openingEpoch).orElseThrow().snapshot();
       return Stream.concat(finalView.listSnapshots().stream(), Stream.of(opening))
           .distinct()
           .toList();

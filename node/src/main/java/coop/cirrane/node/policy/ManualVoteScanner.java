@@ -1,65 +1,68 @@
 package coop.cirrane.node.policy;
 
-import coop.cirrane.consensus.signing.DeferredChoice;
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
+import coop.cirrane.node.policy.ManualVoteStore.Vote;
 import coop.cirrane.node.policy.rules.LedgerView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Visits the stored votes a few at a time. It deletes those past their deadline, and casts again
- * those that a decided proposal lacks, as it does if the node stopped before they were recorded.
+ * Visits the stored votes a few at a time, and deletes those past their deadline. If a decided
+ * proposal lacks its vote, it loads that page, so that the vote waits behind no backlog.
  */
 final class ManualVoteScanner {
   private static final Logger LOG = LoggerFactory.getLogger(ManualVoteScanner.class);
   private static final int MAX_VOTES_PER_STEP = 1_024;
 
-  /** Each of these reads a batch's ballots. */
-  private static final int MAX_DECISIONS_PER_STEP = 8;
+  /** Each of these can read a page's tally on the replica thread. */
+  private static final int MAX_OUTCOMES_PER_STEP = 32;
 
   private static final long FIRST_ROUND_DELAY_MS = 5_000;
   private static final long ROUND_INTERVAL_MS = 30_000;
 
   private final PolicyThread thread;
-  private final ReplicaAccess replica;
   private final LedgerView ledger;
   private final ManualVoteStore votes;
-  private final DecidedProposals decidedProposals;
+  private final ProposalLocator locator;
+  private final PageLoader loader;
   private Optional<Digest> lastId = Optional.empty();
   private long nextRoundMs;
 
+  /** The votes whose tally the replica thread has yet to read. */
+  private int runningCount;
+
   ManualVoteScanner(
       PolicyThread thread,
-      ReplicaAccess replica,
       LedgerView ledger,
       ManualVoteStore votes,
-      DecidedProposals decidedProposals) {
+      ProposalLocator locator,
+      PageLoader loader) {
     this.thread = thread;
-    this.replica = replica;
     this.ledger = ledger;
     this.votes = votes;
-    this.decidedProposals = decidedProposals;
+    this.locator = locator;
+    this.loader = loader;
     nextRoundMs = thread.getElapsedMs() + FIRST_ROUND_DELAY_MS;
   }
 
-  void scanSome() {
-    if (thread.getElapsedMs() < nextRoundMs) {
+  void scanVotes() {
+    if (thread.getElapsedMs() < nextRoundMs || runningCount > 0) {
       return;
     }
-    List<ManualVoteStore.Vote> page = votes.listVotes(lastId, MAX_VOTES_PER_STEP);
-    if (page.isEmpty()) {
+    List<Vote> nextVotes = votes.listVotes(lastId, MAX_VOTES_PER_STEP);
+    if (nextVotes.isEmpty()) {
       lastId = Optional.empty();
       nextRoundMs = thread.getElapsedMs() + ROUND_INTERVAL_MS;
     }
-    List<ManualVoteStore.Vote> recordedVotes = new ArrayList<>();
     List<Digest> expiredIds = new ArrayList<>();
-    List<DeferredChoice> choices = new ArrayList<>();
-    for (ManualVoteStore.Vote vote : page) {
-      if (recordedVotes.size() + choices.size() == MAX_DECISIONS_PER_STEP) {
+    for (Vote vote : nextVotes) {
+      if (runningCount == MAX_OUTCOMES_PER_STEP) {
         break;
       }
       lastId = Optional.of(vote.proposalId());
@@ -67,33 +70,40 @@ final class ManualVoteScanner {
       if (vote.deadlineMs() < ledger.getTimeMs()) {
         expiredIds.add(vote.proposalId());
       } else if (!vote.isRecorded()) {
-        findDecision(vote.proposalId())
-            .ifPresent(
-                decision -> {
-                  if (decision.canRecordChoice(vote.choice())) {
-                    choices.add(
-                        ManualVoting.createLateTarget(vote.proposalId(), decision, vote.choice())
-                            .choice());
-                  } else {
-                    recordedVotes.add(
-                        new ManualVoteStore.Vote(
-                            vote.proposalId(), vote.choice(), vote.deadlineMs(), true));
-                  }
-                });
+        findOutcome(vote.proposalId()).ifPresent(outcome -> readTally(vote, outcome.number()));
       }
     }
-    votes.updateVotes(recordedVotes, expiredIds);
-    if (!choices.isEmpty()) {
-      replica.castBallots().accept(choices);
-    }
+    votes.updateVotes(List.of(), expiredIds);
   }
 
-  private Optional<DecidedProposals.Decision> findDecision(Digest proposalId) {
+  private Optional<ProposalLocator.Outcome> findOutcome(Digest proposalId) {
     try {
-      return decidedProposals.find(proposalId);
+      return locator.findOutcome(proposalId);
     } catch (HistoryUnavailableException e) {
       LOG.debug("Cannot check the manual vote on {}: {}", proposalId, e.getMessage());
       return Optional.empty();
+    }
+  }
+
+  private void readTally(Vote vote, OptionalLong number) {
+    runningCount++;
+    locator
+        .replica()
+        .replicaThread()
+        .execute(
+            () -> {
+              Optional<ProposalLocator.Location> location = locator.findLocation(number);
+              thread.execute(() -> onTallyRead(vote, location));
+            });
+  }
+
+  private void onTallyRead(Vote vote, Optional<ProposalLocator.Location> location) {
+    runningCount--;
+    if (location.isPresent() && location.get().recordedChoice() == Choice.BLANK) {
+      var _ = loader.loadPage(location.get().number());
+    } else {
+      votes.updateVotes(
+          List.of(new Vote(vote.proposalId(), vote.choice(), vote.deadlineMs(), true)), List.of());
     }
   }
 }

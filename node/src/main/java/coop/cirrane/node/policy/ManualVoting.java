@@ -1,24 +1,25 @@
 package coop.cirrane.node.policy;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Multimaps;
-import coop.cirrane.consensus.signing.DeferredChoice;
+import com.google.common.collect.Maps;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.ledger.OpenPosition;
 import coop.cirrane.node.api.PresentTime;
-import coop.cirrane.node.policy.AwaitingBatch.State;
+import coop.cirrane.node.policy.AwaitingPage.State;
+import coop.cirrane.node.policy.ProposalLocator.Location;
+import coop.cirrane.node.policy.VoteTargets.Target;
 import coop.cirrane.node.policy.rules.Action;
 import coop.cirrane.node.policy.rules.LedgerView;
 import coop.cirrane.node.policy.rules.PolicyInput;
 import coop.cirrane.node.policy.rules.PolicyJson;
-import coop.cirrane.node.policy.rules.RuleSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -45,13 +47,14 @@ public final class ManualVoting {
 
   private static final long CALL_TIMEOUT_SECONDS = 10;
 
-  private final String nodeId;
   private final PolicyThread thread;
+  private final ProposalLocator locator;
   private final ReplicaAccess replica;
   private final LedgerView ledger;
   private final AwaitingIndex index;
+  private final ChoiceSender sender;
+  private final PageLoader loader;
   private final ManualVoteStore votes;
-  private final DecidedProposals decidedProposals;
 
   /** The result of a manual vote on one proposal. */
   public enum Result {
@@ -68,7 +71,7 @@ public final class ManualVoting {
      * has left the snapshot.
      */
     NOT_AWAITING,
-    /** Nothing is stored. History that this node lacks or cannot read may hold the outcome. */
+    /** Nothing is stored. This node lacks the proposal's history, or cannot sign at present. */
     UNAVAILABLE,
 
     /** The vote is yes on a rules version that this software does not implement. */
@@ -76,30 +79,29 @@ public final class ManualVoting {
   }
 
   /** The {@code count} of all awaiting ballots, and the positions of one page. */
-  record Page(int count, List<AwaitingIndex.Item> items, boolean hasMore) {}
+  record Selection(int count, List<AwaitingIndex.Item> items, boolean hasMore) {}
 
   /** The ballots of a page. The list continues after {@code next}, if that is present. */
   record Listing(List<ObjectNode> ballots, Optional<BallotCursor> next) {}
 
-  /** A proposal that a vote names. {@code decision} is absent while it is open. */
-  record Target(
-      DeferredChoice choice, Optional<DecidedProposals.Decision> decision, boolean isImplemented) {}
-
   ManualVoting(
-      String nodeId,
       PolicyThread thread,
-      ReplicaAccess replica,
+      ProposalLocator locator,
       LedgerView ledger,
-      AwaitingIndex index,
-      ManualVoteStore votes,
-      DecidedProposals decidedProposals) {
-    this.nodeId = nodeId;
+      DeferredBallots deferred,
+      ManualVoteStore votes) {
     this.thread = thread;
-    this.replica = replica;
+    this.locator = locator;
     this.ledger = ledger;
-    this.index = index;
     this.votes = votes;
-    this.decidedProposals = decidedProposals;
+    replica = locator.replica();
+    index = deferred.index;
+    sender = deferred.sender;
+    loader = deferred.loader;
+  }
+
+  VoteTargets startLookup(List<Digest> proposalIds, Consumer<Runnable> awaitOnReplica) {
+    return new VoteTargets(locator, proposalIds, awaitOnReplica);
   }
 
   private <T> CompletableFuture<T> callPolicyThread(Supplier<T> task) {
@@ -108,12 +110,12 @@ public final class ManualVoting {
   }
 
   /** Selects awaiting ballots in the order in which the chain opened them. */
-  CompletableFuture<Page> selectPage(BallotCursor after, int offset, int limit) {
+  CompletableFuture<Selection> selectPage(BallotCursor after, int offset, int limit) {
     return callPolicyThread(
         () -> {
           List<AwaitingIndex.Item> items = index.listOpen(after, offset, limit + 1);
           items.forEach(item -> checkEvaluated(item.state()));
-          return new Page(
+          return new Selection(
               index.countOpen(),
               items.subList(0, Math.min(limit, items.size())),
               items.size() > limit);
@@ -131,16 +133,12 @@ public final class ManualVoting {
    * Reads the proposals of a page from their blocks. What {@code addDetails} adds to a ballot
    * counts in the page's size.
    */
-  Listing describePage(Page page, Consumer<ObjectNode> addDetails) {
+  Listing describePage(Selection page, Consumer<ObjectNode> addDetails) {
     List<ObjectNode> ballots = new ArrayList<>();
-    List<SignedProposal> proposals = List.of();
     BallotCursor last = BallotCursor.START;
     long byteCount = 0;
     for (AwaitingIndex.Item item : page.items()) {
-      if (item.cursor().height() != last.height()) {
-        proposals = replica.readProposals().apply(item.cursor().height());
-      }
-      SignedProposal proposal = proposals.get(item.cursor().position());
+      SignedProposal proposal = AwaitingPage.readProposal(item.batch(), item.cursor().position());
       ObjectNode ballot =
           PolicyJson.describeChanges(
                   PolicyInput.createAll(proposal.proposal(), proposal.id(), ledger))
@@ -186,106 +184,89 @@ public final class ManualVoting {
     return byteCount + Json.toBytes(parent.get(field)).length;
   }
 
-  /** Reads the deadlines of open proposals, each block once. */
-  List<Target> createOpenTargets(List<OpenPosition> positions, Choice choice) {
-    List<Target> targets = new ArrayList<>();
-    Multimaps.index(positions, OpenPosition::openingHeight)
-        .asMap()
-        .forEach(
-            (height, batchPositions) -> {
-              List<SignedProposal> proposals = replica.readProposals().apply(height);
-              for (OpenPosition open : batchPositions) {
-                SignedProposal proposal = proposals.get(open.position());
-                targets.add(
-                    new Target(
-                        new DeferredChoice(
-                            proposal.id(),
-                            open.openingHash(),
-                            open.position(),
-                            proposal.proposal().deadlineMs(),
-                            choice),
-                        Optional.empty(),
-                        RuleSet.isImplemented(proposal.proposal())));
-              }
-            });
-    return targets;
-  }
-
-  static Target createLateTarget(
-      Digest proposalId, DecidedProposals.Decision decision, Choice choice) {
-    return new Target(
-        new DeferredChoice(
-            proposalId, decision.openingHash(), decision.position(), decision.deadlineMs(), choice),
-        Optional.of(decision),
-        decision.isImplemented());
-  }
-
   /** Completes once the accepted votes are on disk. Their ballots are signed only after that. */
-  CompletableFuture<Map<Digest, Result>> castVotes(List<Target> targets, PresentTime present) {
-    return callPolicyThread(
-        () -> {
-          Map<Digest, Result> results = new HashMap<>();
-          List<DeferredChoice> choices = new ArrayList<>();
-          for (Target target : targets) {
-            DeferredChoice choice = target.choice();
-            Choice earlierChoice = readStoredChoice(choice.proposalId());
-            Result result;
-            if (earlierChoice == Choice.BLANK) {
-              result = checkNewVote(target, present);
-              if (result == Result.ACCEPTED || result == Result.LATE) {
-                choices.add(choice);
-              }
-            } else {
-              result = earlierChoice == choice.choice() ? Result.ACCEPTED : Result.CONFLICTING;
-            }
-            results.put(choice.proposalId(), result);
-          }
-          storeAndCast(choices);
-          return results;
-        });
+  CompletableFuture<Map<Digest, Result>> castVotes(
+      List<Target> targets, Choice choice, PresentTime present) {
+    return callPolicyThread(() -> loadPages(targets))
+        .thenCompose(loaded -> loaded)
+        .orTimeout(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .thenCompose(
+            failedHeights ->
+                callPolicyThread(() -> decideVotes(targets, choice, present, failedHeights)));
   }
 
-  private Result checkNewVote(Target target, PresentTime present) {
-    DeferredChoice choice = target.choice();
-    if (choice.choice() == Choice.YES && !target.isImplemented()) {
-      return Result.UNSUPPORTED_RULES_VERSION;
+  /**
+   * Only the replica and its signer know whether this node has chosen on a page that the index
+   * lacks. Returns the heights of the pages for which they could not tell.
+   */
+  private CompletableFuture<Set<Long>> loadPages(List<Target> targets) {
+    Map<Long, CompletableFuture<Boolean>> loadsByHeight = new HashMap<>();
+    for (Target target : targets) {
+      if (target.refusal().isEmpty()
+          && target.recordedChoice() == Choice.BLANK
+          && readStoredChoice(target.proposalId()) == Choice.BLANK) {
+        Location location = target.location().orElseThrow();
+        if (index.findPage(location.number()) == null) {
+          loadsByHeight.computeIfAbsent(
+              location.getHeight(), _ -> loader.loadPage(location.number()));
+        }
+      }
     }
-    if (replica.finalizedState().get().epoch().snapshot().indexOf(nodeId) < 0) {
+    return CompletableFuture.allOf(loadsByHeight.values().toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ -> Set.copyOf(Maps.filterValues(loadsByHeight, load -> !load.join()).keySet()));
+  }
+
+  private Map<Digest, Result> decideVotes(
+      List<Target> targets, Choice choice, PresentTime present, Set<Long> failedHeights) {
+    Map<Digest, Result> results = new HashMap<>();
+    List<Target> accepted = new ArrayList<>();
+    for (Target target : targets) {
+      Choice earlierChoice = readStoredChoice(target.proposalId());
+      Result result;
+      if (earlierChoice == Choice.BLANK) {
+        result = checkNewVote(target, present, failedHeights);
+        if (result == Result.ACCEPTED || result == Result.LATE) {
+          accepted.add(target);
+        }
+      } else {
+        result = earlierChoice == choice ? Result.ACCEPTED : Result.CONFLICTING;
+      }
+      results.put(target.proposalId(), result);
+    }
+    storeAndCast(accepted, choice);
+    return results;
+  }
+
+  private Result checkNewVote(Target target, PresentTime present, Set<Long> failedHeights) {
+    if (replica.getEpoch().snapshot().indexOf(locator.nodeId()) < 0) {
       return Result.NOT_AWAITING;
     }
     if (!replica.hasCurrentKeys().getAsBoolean()) {
       return Result.UNAVAILABLE;
     }
-    Optional<AwaitingBatch> batch = index.findBatch(choice.openingHash());
-    boolean isAwaiting =
-        batch.filter(held -> held.getState(choice.position()) != State.NONE).isPresent();
-    if (target.decision().isEmpty()) {
-      if (!isAwaiting || choice.deadlineMs() < ledger.getTimeMs()) {
-        return Result.NOT_AWAITING;
-      }
-      return batch.orElseThrow().decidedPositions.get(choice.position())
-          ? Result.LATE
-          : Result.ACCEPTED;
+    if (target.refusal().isPresent()) {
+      return target.refusal().get();
     }
-    DecidedProposals.Decision decision = target.decision().get();
+    Location location = target.location().orElseThrow();
+    Result refusal = target.isDecided() ? Result.DECIDED : Result.NOT_AWAITING;
+    if (target.recordedChoice() != Choice.BLANK || location.deadlineMs() < ledger.getTimeMs()) {
+      return refusal;
+    }
+    AwaitingPage page = index.findPage(location.number());
+    if (page == null) {
+      boolean isUnknown =
+          failedHeights.contains(location.getHeight()) || loader.isPostponed(location.number());
+      return isUnknown ? Result.UNAVAILABLE : refusal;
+    }
+    if (!page.getState(location.position()).needsChoice()) {
+      return refusal;
+    }
     // On an idle ledger, the block that records a late vote has the time of the wall clocks.
-    return !decision.canRecordChoice(choice.choice())
-            || (!isAwaiting && hasChosen(choice))
-            || present.isPastDeadline(choice.deadlineMs())
-        ? Result.DECIDED
-        : Result.LATE;
-  }
-
-  /**
-   * The query follows every choice that this thread has passed to the replica. The replica forgets
-   * a choice once the chain holds it, so the chain is read afterwards.
-   */
-  private boolean hasChosen(DeferredChoice choice) {
-    return replica.hasChoice().test(choice)
-        || decidedProposals
-            .find(choice.proposalId())
-            .filter(decision -> decision.canRecordChoice(choice.choice()))
-            .isEmpty();
+    if (target.isDecided() && present.isPastDeadline(location.deadlineMs())) {
+      return Result.DECIDED;
+    }
+    return page.decidedPositions.get(location.position()) ? Result.LATE : Result.ACCEPTED;
   }
 
   private Choice readStoredChoice(Digest proposalId) {
@@ -297,27 +278,27 @@ public final class ManualVoting {
     }
   }
 
-  private void storeAndCast(List<DeferredChoice> choices) {
-    if (choices.isEmpty()) {
-      return;
-    }
+  private void storeAndCast(List<Target> targets, Choice choice) {
     try {
       votes.writeVotes(
           Lists.transform(
-              choices,
-              choice ->
+              targets,
+              target ->
                   new ManualVoteStore.Vote(
-                      choice.proposalId(), choice.choice(), choice.deadlineMs(), false)));
+                      target.proposalId(),
+                      choice,
+                      target.location().orElseThrow().deadlineMs(),
+                      false)));
     } catch (IOException | RuntimeException e) {
       var failure = new IOException("cannot write the manual votes: " + e.getMessage(), e);
       replica.onFailure().accept(failure);
       throw new UncheckedIOException(failure);
     }
-    for (DeferredChoice choice : choices) {
-      index
-          .findBatch(choice.openingHash())
-          .ifPresent(batch -> index.setState(batch, choice.position(), State.NONE));
+    for (Target target : targets) {
+      Location location = target.location().orElseThrow();
+      sender.addChoice(
+          requireNonNull(index.findPage(location.number())), location.position(), choice);
     }
-    replica.castBallots().accept(choices);
+    sender.sendChoices();
   }
 }

@@ -1,10 +1,9 @@
 package coop.cirrane.node.policy;
 
-import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.node.policy.AwaitingBatch.State;
-import coop.cirrane.node.policy.WebhookQuestion.Item;
+import coop.cirrane.node.policy.AwaitingPage.State;
+import coop.cirrane.node.policy.PendingBallot.Item;
 import coop.cirrane.node.policy.rules.Action;
 import coop.cirrane.node.policy.rules.Verdict;
 import coop.cirrane.node.policy.rules.WebhookEndpoint;
@@ -20,7 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 
 /**
- * The questions that the webhook has been asked, and the choices that its answers give. A question
+ * The ballots that the webhook has been asked, and the choices that its answers give. A ballot
  * counts as promised unless the node has seen every request for it omitted, because a response can
  * be lost, and an earlier process can have asked. Any response can carry its answer.
  */
@@ -35,86 +34,84 @@ final class PendingAnswers {
 
   private final PolicyThread thread;
   private final AwaitingIndex index;
+  private final ChoiceSender sender;
 
   /** The unanswered items, in the order of their latest requests. */
   private final SequencedMap<Digest, Item> itemsById = new LinkedHashMap<>();
 
   /**
-   * The answers that have completed no question, oldest first: those to some changes of a proposal,
+   * The answers that have completed no ballot, oldest first: those to some changes of a proposal,
    * and those that precede this object's request. The webhook need not give an answer twice.
    */
   private final SequencedMap<Digest, Verdict> unusedAnswers = new LinkedHashMap<>();
 
-  /** The questions that a response has left unanswered, until they are repeated. */
-  private final Queue<WebhookQuestion> polledQuestions = new ArrayDeque<>();
-
-  private List<DeferredChoice> choices = new ArrayList<>();
+  /** The ballots that a response has left unanswered, until they are repeated. */
+  private final Queue<PendingBallot> polledBallots = new ArrayDeque<>();
 
   /** Until when the webhook may write answers to a poll that this node no longer reads. */
   private long abortedPollEndMs;
 
-  PendingAnswers(PolicyThread thread, AwaitingIndex index) {
+  PendingAnswers(PolicyThread thread, AwaitingIndex index, ChoiceSender sender) {
+    this.sender = sender;
     this.thread = thread;
     this.index = index;
     abortedPollEndMs = thread.getElapsedMs() + MAX_POLL_WAIT_MS; // Of an earlier policy or process.
   }
 
-  void addQuestion(WebhookQuestion question) {
-    index.setState(question.batch, question.position, State.ANSWER);
-    question.batch.unpromisedPositions.clear(question.position);
-    for (Item item = question.firstItem; item != null; item = item.next()) {
+  void addBallot(PendingBallot ballot) {
+    index.setState(ballot.page, ballot.position, State.ANSWER);
+    ballot.page.unpromisedPositions.clear(ballot.position);
+    for (Item item = ballot.firstItem; item != null; item = item.next()) {
       itemsById.putLast(item.id(), item);
     }
-    finishIfAnswered(question);
+    finishIfAnswered(ballot);
   }
 
   /**
-   * Takes the response to a request with {@code questions}. Kept answers fill the items that it
-   * leaves unanswered, but {@code later} revokes a kept yes. No question ends before all of {@code
+   * Takes the response to a request with {@code ballots}. Kept answers fill the items that it
+   * leaves unanswered, but {@code later} revokes a kept yes. No ballot ends before all of {@code
    * answers} are known.
    */
-  void addAnswers(
-      Map<Digest, Action> answers, Set<Digest> laterIds, List<WebhookQuestion> questions) {
-    List<WebhookQuestion> answeredQuestions = new ArrayList<>(questions);
+  void addAnswers(Map<Digest, Action> answers, Set<Digest> laterIds, List<PendingBallot> ballots) {
+    List<PendingBallot> answeredBallots = new ArrayList<>(ballots);
     answers.forEach(
         (itemId, action) -> {
           Item item = itemsById.get(itemId);
-          Verdict verdict = WebhookQuestion.createVerdict(action);
+          Verdict verdict = PendingBallot.createVerdict(action);
           if (item == null) {
             unusedAnswers.merge(itemId, verdict, Verdict::combine);
           } else {
             answerItem(item, verdict);
-            answeredQuestions.add(item.question());
+            answeredBallots.add(item.ballot());
           }
         });
-    for (WebhookQuestion question : questions) {
-      for (Item item = question.firstItem; item != null; item = item.next()) {
+    for (PendingBallot ballot : ballots) {
+      for (Item item = ballot.firstItem; item != null; item = item.next()) {
         Verdict kept = unusedAnswers.get(item.id());
         Item unanswered = itemsById.get(item.id());
-        if (kept == null || unanswered == null || unanswered.question() != question) {
+        if (kept == null || unanswered == null || unanswered.ballot() != ballot) {
           continue;
         }
         if (kept.action() == Action.YES && laterIds.contains(item.id())) {
           unusedAnswers.remove(item.id());
-          question.hasRevokedYes = true;
+          ballot.hasRevokedYes = true;
         } else {
           answerItem(item, kept);
         }
       }
     }
-    answeredQuestions.forEach(this::finishIfAnswered);
+    answeredBallots.forEach(this::finishIfAnswered);
     while (unusedAnswers.size() > MAX_ITEM_COUNT) {
       unusedAnswers.pollFirstEntry();
     }
   }
 
   /**
-   * The lost response to a request with {@code questions} can have revoked any of their yes
-   * answers.
+   * The lost response to a request with {@code ballots} can have revoked any of their yes answers.
    */
-  void onResponseLost(List<WebhookQuestion> questions) {
-    for (WebhookQuestion question : questions) {
-      for (Item item = question.firstItem; item != null; item = item.next()) {
+  void onResponseLost(List<PendingBallot> ballots) {
+    for (PendingBallot ballot : ballots) {
+      for (Item item = ballot.firstItem; item != null; item = item.next()) {
         unusedAnswers.computeIfPresent(
             item.id(), (_, kept) -> kept.action() == Action.YES ? null : kept);
       }
@@ -124,46 +121,39 @@ final class PendingAnswers {
   private void answerItem(Item item, Verdict answer) {
     itemsById.remove(item.id());
     Verdict verdict = item.applyObstacle(answer);
-    item.question().addAnswer(verdict);
+    item.ballot().addAnswer(verdict);
     unusedAnswers.putLast(item.id(), verdict);
   }
 
-  private void finishIfAnswered(WebhookQuestion question) {
-    if (question.unansweredCount > 0 || !question.isAwaitingAnswer()) {
+  private void finishIfAnswered(PendingBallot ballot) {
+    if (ballot.unansweredCount > 0 || !ballot.isAwaitingAnswer()) {
       return;
     }
-    for (Item item = question.firstItem; item != null; item = item.next()) {
+    for (Item item = ballot.firstItem; item != null; item = item.next()) {
       Verdict kept = unusedAnswers.remove(item.id());
       if (kept != null) {
-        question.verdict = question.verdict.combine(kept);
+        ballot.verdict = ballot.verdict.combine(kept);
       }
     }
-    Choice choice = question.verdict.action().toChoice();
+    Choice choice = ballot.verdict.action().toChoice();
     if (choice == Choice.BLANK) {
-      index.defer(question.batch, question.position, question.verdict);
+      index.defer(ballot.page, ballot.position, ballot.verdict);
     } else {
-      index.setState(question.batch, question.position, State.NONE);
-      choices.add(
-          new DeferredChoice(
-              question.proposalId,
-              question.batch.openingHash,
-              question.position,
-              question.deadlineMs,
-              choice));
+      sender.addChoice(ballot.page, ballot.position, choice);
     }
   }
 
   /** Polls for the answers that a response lacks. Returns false if none can have been promised. */
-  boolean startPolling(WebhookQuestion question, Set<Digest> laterIds) {
-    boolean isPromised = !question.wasUnpromised;
+  boolean startPolling(PendingBallot ballot, Set<Digest> laterIds) {
+    boolean isPromised = !ballot.wasUnpromised;
     boolean isOmitted = false;
-    for (Item item = question.firstItem; item != null; item = item.next()) {
+    for (Item item = ballot.firstItem; item != null; item = item.next()) {
       isOmitted |= !laterIds.contains(item.id()) && itemsById.containsKey(item.id());
       isPromised |= laterIds.contains(item.id());
     }
     if (!isPromised) {
-      question.batch.unpromisedPositions.set(question.position);
-      for (Item item = question.firstItem; item != null; item = item.next()) {
+      ballot.page.unpromisedPositions.set(ballot.position);
+      for (Item item = ballot.firstItem; item != null; item = item.next()) {
         itemsById.remove(item.id());
       }
       return false;
@@ -171,52 +161,41 @@ final class PendingAnswers {
     long nowMs = thread.getElapsedMs();
     // A webhook that has revoked one yes would revoke the others at an early repeat.
     boolean isUrgent =
-        (isOmitted && !question.wasDecided)
-            || (nowMs < abortedPollEndMs && !question.hasRevokedYes);
-    question.repeatMs = nowMs + (isUrgent ? SHORT_REPEAT_DELAY_MS : LONG_REPEAT_DELAY_MS);
-    polledQuestions.add(question);
+        (isOmitted && !ballot.wasDecided) || (nowMs < abortedPollEndMs && !ballot.hasRevokedYes);
+    ballot.repeatMs = nowMs + (isUrgent ? SHORT_REPEAT_DELAY_MS : LONG_REPEAT_DELAY_MS);
+    polledBallots.add(ballot);
     return true;
   }
 
   boolean needsPoll() {
-    while (!polledQuestions.isEmpty() && !polledQuestions.element().isAwaitingAnswer()) {
-      polledQuestions.remove();
+    while (!polledBallots.isEmpty() && !polledBallots.element().isAwaitingAnswer()) {
+      polledBallots.remove();
     }
-    return !polledQuestions.isEmpty();
+    return !polledBallots.isEmpty();
   }
 
-  /** Passes on all polled questions, since the lost response may have held any of the answers. */
-  void onPollFailed(Consumer<WebhookQuestion> repeatQuestion) {
+  /** Passes on all polled ballots, since the lost response may have held any of the answers. */
+  void onPollFailed(Consumer<PendingBallot> repeatBallot) {
     abortedPollEndMs = thread.getElapsedMs() + MAX_POLL_WAIT_MS;
     while (needsPoll()) {
-      repeatQuestion.accept(polledQuestions.remove());
+      repeatBallot.accept(polledBallots.remove());
     }
   }
 
-  /** Passes on the polled questions that are due or evicted, each with its delay in ms. */
-  void repeatDueQuestions(ObjLongConsumer<WebhookQuestion> repeatQuestion) {
-    itemsById.values().removeIf(item -> !item.question().isAwaitingAnswer());
+  /** Passes on the polled ballots that are due or evicted, each with its delay in ms. */
+  void repeatDueBallots(ObjLongConsumer<PendingBallot> repeatBallot) {
+    itemsById.values().removeIf(item -> !item.ballot().isAwaitingAnswer());
     while (itemsById.size() > MAX_ITEM_COUNT) {
-      itemsById.pollFirstEntry().getValue().question().isEvicted = true;
+      itemsById.pollFirstEntry().getValue().ballot().isEvicted = true;
     }
     long nowMs = thread.getElapsedMs();
-    for (int count = polledQuestions.size(); count > 0; count--) {
-      WebhookQuestion question = polledQuestions.remove();
-      if (question.repeatMs <= nowMs || question.isEvicted) {
-        repeatQuestion.accept(
-            question, Math.clamp(question.repeatMs - nowMs, 0, SHORT_REPEAT_DELAY_MS));
-      } else if (question.isAwaitingAnswer()) {
-        polledQuestions.add(question);
+    for (int count = polledBallots.size(); count > 0; count--) {
+      PendingBallot ballot = polledBallots.remove();
+      if (ballot.repeatMs <= nowMs || ballot.isEvicted) {
+        repeatBallot.accept(ballot, Math.clamp(ballot.repeatMs - nowMs, 0, SHORT_REPEAT_DELAY_MS));
+      } else if (ballot.isAwaitingAnswer()) {
+        polledBallots.add(ballot);
       }
     }
-  }
-
-  List<DeferredChoice> takeChoices() {
-    if (choices.isEmpty()) {
-      return List.of();
-    }
-    List<DeferredChoice> taken = choices;
-    choices = new ArrayList<>();
-    return taken;
   }
 }

@@ -3,9 +3,7 @@ package coop.cirrane.node.policy;
 import com.google.common.annotations.VisibleForTesting;
 import coop.cirrane.consensus.host.BallotPolicy;
 import coop.cirrane.consensus.host.ReplicaListener;
-import coop.cirrane.consensus.signing.SigningHistory;
 import coop.cirrane.core.ballot.ChoiceVector;
-import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
@@ -13,7 +11,6 @@ import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
-import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.ledger.page.PageView;
 import coop.cirrane.node.config.NodeConfig;
@@ -23,6 +20,7 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.BitSet;
@@ -33,12 +31,14 @@ import java.util.Optional;
 
 /**
  * Casts a node's ballots from its rules, its webhook and its operator. On the replica thread it
- * evaluates the rules on a new batch, and passes blank positions and outcomes to the policy thread.
+ * evaluates the rules on a new page, and passes blank positions and outcomes to the policy thread.
  */
 public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCloseable {
-  private static final long TICK_INTERVAL_MS = 500;
+  private static final long TIMER_INTERVAL_MS = 500;
 
-  private final String nodeId;
+  /** Releases up to 0.3.0 listed in it the decided proposals that awaited the webhook. */
+  static final String OBSOLETE_FILE_NAME = "policy-questions";
+
   private final PolicyThread thread;
   private final ReplicaAccess replica;
   private final LedgerViews.FinalView ledger;
@@ -48,16 +48,9 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
   private final DeferredBallots deferred;
   private final ManualVoting manualVoting;
   private final ManualVoteScanner scanner;
-  private final StoredQuestions storedQuestions;
 
-  /** The blank positions of batches whose block is not final. The replica thread owns it. */
+  /** The blank positions of pages whose block is not final. The replica thread owns it. */
   private final Map<Digest, BlankPositions> speculativeBlanks = new HashMap<>();
-
-  /**
-   * The finalized height at the first final batch. A checkpoint skipped no later block. The replica
-   * thread owns it.
-   */
-  private long firstFinalizedHeight = Long.MAX_VALUE;
 
   private volatile RuleSet rules;
   private volatile PolicyStatus status;
@@ -67,19 +60,14 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
    * error: it leaves every ballot to the operator.
    */
   public static PolicyEngine open(
-      Digest ledgerId,
-      NodeConfig config,
-      InstantSource clock,
-      ReplicaAccess replica,
-      DecidedProposals decidedProposals)
+      Digest ledgerId, NodeConfig config, InstantSource clock, ReplicaAccess replica)
       throws IOException {
     return new PolicyEngine(
         PolicyThread.start(clock, replica.onFailure()),
         new WebhookRequest.Origin(ledgerId, config.nodeId()),
         Optional.ofNullable(config.policy().file()),
         config.dataDirectory(),
-        replica,
-        decidedProposals);
+        replica);
   }
 
   PolicyEngine(
@@ -87,118 +75,48 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
       WebhookRequest.Origin origin,
       Optional<Path> policyFile,
       Path dataDirectory,
-      ReplicaAccess replica,
-      DecidedProposals decidedProposals)
+      ReplicaAccess replica)
       throws IOException {
-    nodeId = origin.nodeId();
     this.thread = thread;
     this.replica = replica;
     ledger = new LedgerViews.FinalView(replica);
+    Files.deleteIfExists(dataDirectory.resolve(OBSOLETE_FILE_NAME));
     votes = new ManualVoteStore(dataDirectory);
     watcher = policyFile.map(PolicyWatcher::new);
     rules =
         watcher
             .map(PolicyWatcher::load)
             .orElseGet(() -> RuleSet.createManual("the node has no policy", false));
-    deferred =
-        new DeferredBallots(
-            thread, replica, ledger, votes, decidedProposals, ruleFailures, origin, rules);
-    manualVoting =
-        new ManualVoting(nodeId, thread, replica, ledger, deferred.index, votes, decidedProposals);
-    scanner = new ManualVoteScanner(thread, replica, ledger, votes, decidedProposals);
-    storedQuestions =
-        new StoredQuestions(nodeId, thread, replica, deferred, decidedProposals, dataDirectory);
+    deferred = new DeferredBallots(thread, replica, ledger, votes, ruleFailures, origin, rules);
+    var locator = new ProposalLocator(origin.nodeId(), replica);
+    manualVoting = new ManualVoting(thread, locator, ledger, deferred, votes);
+    scanner = new ManualVoteScanner(thread, ledger, votes, locator, deferred.loader);
     status = deferred.getStatus();
-  }
-
-  /**
-   * Takes over the journal's batches whose ballots an earlier process may have left unrecorded.
-   * Must precede a checkpoint and the replica's start.
-   */
-  public void restoreJournalBatches(SigningHistory history) {
-    storeJournalRows(history, List.of(), /* importsCheckpoint= */ false);
-  }
-
-  /**
-   * Stores the journal's positions that may still need a ballot, since a checkpoint skips the
-   * closing of their batches. Must precede the checkpoint and {@link #start}.
-   *
-   * @param unfinalizedHeaders those of the block log, which can be ahead of the ledger
-   */
-  public void storeUnrecordedBatches(SigningHistory history, List<BlockHeader> unfinalizedHeaders) {
-    storeJournalRows(history, unfinalizedHeaders, /* importsCheckpoint= */ true);
-  }
-
-  private void storeJournalRows(
-      SigningHistory history, List<BlockHeader> unfinalizedHeaders, boolean importsCheckpoint) {
-    var batches = new UnrecordedBatches(nodeId, replica, history, importsCheckpoint);
-    storedQuestions.addRows(batches.listRows(replica.finalizedState().get(), unfinalizedHeaders));
-    storedQuestions.setOpeningResolver(new OpeningResolver(replica, history, batches::findRow));
   }
 
   /** Starts reloading and retrying. */
   public void start() {
-    thread.execute(storedQuestions::restoreQuestions);
-    thread.schedule(this::onTick, TICK_INTERVAL_MS);
+    thread.schedule(this::processTimers, TIMER_INTERVAL_MS);
   }
 
   @Override
   public ChoiceVector decide(Batch batch, ChoiceVector castChoices, LedgerState state) {
-    var blanks = new BlankPositions(batch.packed(), castChoices);
-    LedgerState finalized = replica.finalizedState().get();
-    if (blanks.batch.height <= finalized.height()) {
-      // After a restart this is a backlog of any size, which the replica thread must not read.
-      addFinalBatch(blanks, finalized);
-      return castChoices;
-    }
-    ChoiceVector choices = blanks.applyRules(rules, state, votes);
-    if (!blanks.positions.isEmpty()) {
-      speculativeBlanks.put(batch.openingHash(), blanks);
-    }
-    return castChoices.fillBlanks(choices);
+    return castChoices;
   }
 
   @Override
   public ChoiceVector decidePage(PageView page, BitSet positions, EngineState state) {
-    var blanks = new BlankPositions(page.batch(), ChoiceVector.createBlank(page.layout().size()));
-    blanks.positions.and(positions);
-    blanks.positions.and(page.listOpenPositions());
-    return blanks.applyRules(rules, state, votes);
-  }
-
-  @Override
-  public void onBatchMissed(PackedBatch batch, ChoiceVector castChoices) {
-    addFinalBatch(new BlankPositions(batch, castChoices), replica.finalizedState().get());
-  }
-
-  @Override
-  public boolean needsSheet(Digest openingHash) {
-    return storedQuestions.needsSheet(openingHash);
-  }
-
-  private void addFinalBatch(BlankPositions blanks, LedgerState finalized) {
-    ledger.updateTime(finalized);
-    Batch current = finalized.findBatch(blanks.batch.openingHash).orElse(null);
-    blanks.positions.stream()
-        .filter(position -> current == null || current.isDecided(position))
-        .forEach(blanks.batch.decidedPositions::set);
-    firstFinalizedHeight = Math.min(firstFinalizedHeight, finalized.height());
-    if (blanks.batch.openingEpoch < finalized.epoch().number()
-        || blanks.batch.height <= firstFinalizedHeight) {
-      blanks.batch.uncheckedPositions.or(blanks.batch.decidedPositions);
+    var blanks = new BlankPositions(page, positions, state);
+    if (blanks.page.height <= replica.finalizedState().get().height()) {
+      // After a restart this is a backlog of any size, which the replica thread must not read.
+      thread.execute(() -> deferred.addPage(blanks));
+      return ChoiceVector.createBlank(blanks.page.size());
     }
+    ChoiceVector choices = blanks.applyRules(rules, state);
     if (!blanks.positions.isEmpty()) {
-      storedQuestions.markUnstored(blanks.batch.openingHash);
-      long ledgerSize = finalized.ledgerSize();
-      thread.execute(
-          () -> {
-            deferred.index.onLedgerSize(ledgerSize);
-            deferred.addBatch(blanks);
-            if (blanks.batch.wasDecidedWhenAdded) {
-              storedQuestions.scheduleStore();
-            }
-          });
+      speculativeBlanks.put(page.batch().openingHash(), blanks);
     }
+    return choices;
   }
 
   @Override
@@ -217,22 +135,19 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
       ledger.updateOffenders(state);
     }
     BlankPositions opened = speculativeBlanks.get(state.blockHash());
-    speculativeBlanks.values().removeIf(blanks -> blanks.batch.height <= state.height());
-    if (opened != null) {
-      storedQuestions.markUnstored(opened.batch.openingHash);
-    }
+    speculativeBlanks.values().removeIf(blanks -> blanks.page.height <= state.height());
     if (opened != null || !entries.isEmpty()) {
       thread.execute(
           () -> {
             if (opened != null) {
-              deferred.addBatch(opened);
+              deferred.addPage(opened);
             }
             deferred.onEntries(entries);
           });
     }
   }
 
-  private void onTick() {
+  private void processTimers() {
     watcher
         .flatMap(PolicyWatcher::pollChange)
         .ifPresent(
@@ -241,17 +156,22 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
               ruleFailures.clearLatest();
               deferred.replaceRules(newRules);
             });
-    storedQuestions.storeQuestions(); // Must see a batch before the tick removes it.
-    deferred.onTick();
-    scanner.scanSome();
+    deferred.processTimers();
+    scanner.scanVotes();
     status = deferred.getStatus();
-    thread.schedule(this::onTick, TICK_INTERVAL_MS);
+    thread.schedule(this::processTimers, TIMER_INTERVAL_MS);
   }
 
   /** Returns the number of requests in flight. Only the policy thread may call it. */
   @VisibleForTesting
   int countWebhookRequests() {
     return deferred.countWebhookRequests();
+  }
+
+  /** Returns the number of pages in memory. Only the policy thread may call it. */
+  @VisibleForTesting
+  int countPages() {
+    return deferred.index.countPages();
   }
 
   ManualVoting getManualVoting() {

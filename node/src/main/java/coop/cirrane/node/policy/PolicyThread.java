@@ -26,13 +26,9 @@ interface PolicyThread extends Executor {
   void schedule(Runnable task, long delayMs);
 
   /** Runs the next step of a background job, whose current step began at {@code startMs}. */
-  default void scheduleNextStep(Runnable step, long startMs) {
-    long durationMs = getElapsedMs() - startMs;
-    if (durationMs == 0) {
-      execute(step);
-    } else {
-      schedule(step, Math.min(MAX_BACKGROUND_PAUSE_MS, BACKGROUND_PAUSE_FACTOR * durationMs));
-    }
+  default void scheduleNextStep(Runnable step, long startMs, long minDelayMs) {
+    long pauseMs = BACKGROUND_PAUSE_FACTOR * (getElapsedMs() - startMs);
+    schedule(step, Math.clamp(pauseMs, minDelayMs, MAX_BACKGROUND_PAUSE_MS));
   }
 
   /** Returns monotonic milliseconds. */

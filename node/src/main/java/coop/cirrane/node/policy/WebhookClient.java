@@ -74,7 +74,7 @@ final class WebhookClient {
       return CompletableFuture.failedFuture(e);
     }
     // The webhook hands each promised answer to one poll, so a repeated poll would hide its loss.
-    boolean isIdempotent = !request.questions().isEmpty();
+    boolean isIdempotent = !request.ballots().isEmpty();
     return poster
         .post(request.body(), isIdempotent, token, endpoint.timeoutMs())
         .thenApply(

@@ -1,10 +1,9 @@
 package coop.cirrane.node.policy;
 
 import com.google.common.base.Throwables;
-import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.node.policy.AwaitingBatch.State;
-import coop.cirrane.node.policy.FailedQuestions.Group;
+import coop.cirrane.node.policy.AwaitingPage.State;
+import coop.cirrane.node.policy.FailedBallots.Group;
 import coop.cirrane.node.policy.WebhookClient.Reply;
 import coop.cirrane.node.policy.WebhookClient.Votes;
 import coop.cirrane.node.policy.WebhookWindow.Kind;
@@ -14,7 +13,6 @@ import java.net.ConnectException;
 import java.net.UnknownHostException;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,7 +54,7 @@ final class WebhookDispatcher {
   private static final long ERROR_LIFETIME_MS = 90_000;
 
   private final PolicyThread thread;
-  private final Consumer<List<DeferredChoice>> castAnswers;
+  private final ChoiceSender sender;
   private final LedgerViews.FinalView ledger;
   private final AwaitingIndex index;
   private final WebhookEndpoint endpoint;
@@ -65,7 +63,7 @@ final class WebhookDispatcher {
   private final WebhookWindow window;
   private final WebhookQueue queue = new WebhookQueue();
   private final PendingAnswers pending;
-  private final FailedQuestions failed = new FailedQuestions();
+  private final FailedBallots failed = new FailedBallots();
 
   /** No earlier process or policy has asked about a block with a later time. */
   private final long lastInheritedBlockMs;
@@ -89,38 +87,38 @@ final class WebhookDispatcher {
   /** Requires that {@code rules} has a webhook. */
   WebhookDispatcher(
       PolicyThread thread,
-      Consumer<List<DeferredChoice>> castAnswers,
+      ChoiceSender sender,
       LedgerViews.FinalView ledger,
       AwaitingIndex index,
       WebhookRequest.Origin origin,
       RuleSet rules) {
     this.thread = thread;
-    this.castAnswers = castAnswers;
+    this.sender = sender;
     this.ledger = ledger;
     this.index = index;
     endpoint = rules.findWebhook().orElseThrow();
     client = new WebhookClient(thread.getEventLoop(), endpoint);
     writer = new WebhookRequestWriter(origin, ledger, rules);
     window = new WebhookWindow(endpoint.maxRequestsInFlight());
-    pending = new PendingAnswers(thread, index);
+    pending = new PendingAnswers(thread, index, sender);
     lastInheritedBlockMs = thread.getWallTimeMs() + MAX_CLOCK_OFFSET_MS;
   }
 
-  /** Takes a batch that this node has just committed. */
-  void addCommitted(AwaitingBatch batch) {
-    batch.unpromisedPositions.set(0, batch.size(), batch.openedMs > lastInheritedBlockMs);
-    if (thread.getWallTimeMs() - batch.openedMs > MAX_NEW_AGE_MS) {
-      addBacklog(batch, CATCH_UP_DELAY_MS);
+  /** Takes a page that this node has just committed. */
+  void addCommitted(AwaitingPage page) {
+    page.unpromisedPositions.set(0, page.size(), page.openedMs > lastInheritedBlockMs);
+    if (thread.getWallTimeMs() - page.openedMs > MAX_NEW_AGE_MS) {
+      addBacklog(page, CATCH_UP_DELAY_MS);
     } else if (window.isDown()) {
-      addBacklog(batch, 0);
+      addBacklog(page, 0);
     } else {
-      queue.addNew(batch);
+      queue.addNew(page);
       dispatch();
     }
   }
 
-  void addBacklog(AwaitingBatch batch, long delayMs) {
-    queue.addRepeat(batch, thread.getElapsedMs() + delayMs);
+  void addBacklog(AwaitingPage page, long delayMs) {
+    queue.addRepeat(page, thread.getElapsedMs() + delayMs);
     if (delayMs == 0) {
       resumeBacklog();
     } else {
@@ -133,13 +131,13 @@ final class WebhookDispatcher {
     dispatch();
   }
 
-  void onTick() {
+  void processTimers() {
     long nowMs = thread.getElapsedMs();
     if (error != null && window.getRunningCount() == 0 && nowMs - errorMs > ERROR_LIFETIME_MS) {
       error = null;
       window.onSuccess(nowMs);
     }
-    pending.repeatDueQuestions(this::repeatQuestion);
+    pending.repeatDueBallots(this::repeatBallot);
     dispatch();
   }
 
@@ -190,14 +188,7 @@ final class WebhookDispatcher {
     if (hasRetry || queue.hasBacklog(nowMs)) {
       scheduleWakeUp();
     }
-    castChoices();
-  }
-
-  private void castChoices() {
-    List<DeferredChoice> choices = pending.takeChoices();
-    if (!choices.isEmpty()) {
-      castAnswers.accept(choices);
-    }
+    sender.sendChoices();
   }
 
   private boolean canSend(Kind kind, long nowMs) {
@@ -235,27 +226,27 @@ final class WebhookDispatcher {
   }
 
   /** See {@link WebhookQueue.Sink}. */
-  private boolean addPositions(AwaitingBatch batch, boolean isDecided) {
+  private boolean addPositions(AwaitingPage page, boolean isDecided) {
     long nowMs = thread.getElapsedMs();
-    for (int position = 0; position < batch.size() && !batch.isRemoved; position++) {
-      if (batch.getState(position) != State.WEBHOOK) {
+    for (int position = 0; position < page.size() && page.hasState(State.WEBHOOK); position++) {
+      if (page.getState(position) != State.WEBHOOK) {
         continue;
       }
-      if (batch.decidedPositions.get(position) != isDecided) {
+      if (page.decidedPositions.get(position) != isDecided) {
         if (!isDecided) {
-          queue.addDecided(batch);
+          queue.addDecided(page);
         }
         continue;
       }
-      SignedProposal proposal = batch.findProposal(position);
+      SignedProposal proposal = page.findProposal(position);
       if (proposal == null) {
-        queue.addRepeat(batch, nowMs + PendingAnswers.SHORT_REPEAT_DELAY_MS);
+        queue.addRepeat(page, nowMs + PendingAnswers.SHORT_REPEAT_DELAY_MS);
         return true;
       }
       if (failed.isQuarantined(proposal.proposal().memberId(), nowMs)) {
-        index.setState(batch, position, State.ANSWER);
-        failed.addQuarantined(new WebhookQuestion(batch, position, proposal), nowMs);
-      } else if (!addProposal(batch, position, proposal)) {
+        index.setState(page, position, State.ANSWER);
+        failed.addQuarantined(new PendingBallot(page, position, proposal), nowMs);
+      } else if (!addProposal(page, position, proposal)) {
         return false;
       }
     }
@@ -263,35 +254,31 @@ final class WebhookDispatcher {
   }
 
   /** Returns false if the request is full. */
-  private boolean addProposal(AwaitingBatch batch, int position, SignedProposal proposal) {
+  private boolean addProposal(AwaitingPage page, int position, SignedProposal proposal) {
     if (proposal.proposal().deadlineMs() < ledger.getTimeMs()) {
-      index.setState(batch, position, State.NONE);
+      index.setState(page, position, State.NONE);
       return true;
     }
-    var question = new WebhookQuestion(batch, position, proposal);
-    if (!writer.addQuestion(
-        question, proposal, index.createView(ledger, batch, position, proposal))) {
+    var ballot = new PendingBallot(page, position, proposal);
+    if (!writer.addBallot(ballot, proposal, index.createView(ledger, page, position, proposal))) {
       return false;
     }
-    pending.addQuestion(question);
+    pending.addBallot(ballot);
     return true;
   }
 
   private void sendRetry(Group group) {
-    List<WebhookQuestion> questions = group.questions();
-    for (int count = 0; count < questions.size(); count++) {
-      WebhookQuestion question = questions.get(count);
-      if (question.batch.isRemoved) {
-        index.setState(question.batch, question.position, State.NONE);
-      }
-      if (!question.isAwaitingAnswer()) {
+    List<PendingBallot> ballots = group.ballots();
+    for (int count = 0; count < ballots.size(); count++) {
+      PendingBallot ballot = ballots.get(count);
+      if (!ballot.isAwaitingAnswer()) {
         continue;
       }
-      SignedProposal proposal = question.batch.findProposal(question.position);
+      SignedProposal proposal = ballot.page.findProposal(ballot.position);
       if (proposal == null) {
-        repeatQuestion(question, PendingAnswers.SHORT_REPEAT_DELAY_MS);
-      } else if (!addProposal(question.batch, question.position, proposal)) {
-        failed.addGroup(group.withQuestions(questions.subList(count, questions.size())));
+        repeatBallot(ballot, PendingAnswers.SHORT_REPEAT_DELAY_MS);
+      } else if (!addProposal(ballot.page, ballot.position, proposal)) {
+        failed.addGroup(group.withBallots(ballots.subList(count, ballots.size())));
         break;
       }
     }
@@ -312,7 +299,7 @@ final class WebhookDispatcher {
 
   private void sendRequest(Kind kind, @Nullable Group group) {
     var call = new Call(writer.finishRequest(), kind, group, thread.getElapsedMs());
-    if (kind != Kind.POLL && kind != Kind.PROBE && call.request.questions().isEmpty()) {
+    if (kind != Kind.POLL && kind != Kind.PROBE && call.request.ballots().isEmpty()) {
       return;
     }
     window.countRequest(kind, 1);
@@ -334,7 +321,7 @@ final class WebhookDispatcher {
     }
     if (reply != null) {
       if (reply.isResent()) {
-        pending.onResponseLost(call.request.questions());
+        pending.onResponseLost(call.request.ballots());
       }
       onResponse(call, reply.votes());
     } else {
@@ -354,30 +341,30 @@ final class WebhookDispatcher {
   }
 
   private void onResponse(Call call, Votes votes) {
-    pending.addAnswers(votes.answers(), votes.laterIds(), call.request.questions());
-    castChoices();
+    pending.addAnswers(votes.answers(), votes.laterIds(), call.request.ballots());
+    sender.sendChoices();
     if (call.kind == Kind.PROBE) {
       return;
     }
     error = null;
     window.onSuccess(thread.getElapsedMs());
-    failed.onSuccess(question -> repeatQuestion(question, 0));
-    for (WebhookQuestion question : call.request.questions()) {
-      if (!question.isAwaitingAnswer() || pending.startPolling(question, votes.laterIds())) {
+    failed.onSuccess(ballot -> repeatBallot(ballot, 0));
+    for (PendingBallot ballot : call.request.ballots()) {
+      if (!ballot.isAwaitingAnswer() || pending.startPolling(ballot, votes.laterIds())) {
         continue;
       }
-      if (question.wasDecided) {
-        index.setState(question.batch, question.position, State.NONE);
+      if (ballot.wasDecided) {
+        index.setState(ballot.page, ballot.position, State.OPERATOR);
       } else {
-        repeatQuestion(question, PendingAnswers.SHORT_REPEAT_DELAY_MS);
+        repeatBallot(ballot, PendingAnswers.SHORT_REPEAT_DELAY_MS);
       }
     }
   }
 
-  private void repeatQuestion(WebhookQuestion question, long delayMs) {
-    if (question.isAwaitingAnswer()) {
-      index.setState(question.batch, question.position, State.WEBHOOK);
-      queue.addRepeat(question.batch, thread.getElapsedMs() + delayMs);
+  private void repeatBallot(PendingBallot ballot, long delayMs) {
+    if (ballot.isAwaitingAnswer()) {
+      index.setState(ballot.page, ballot.position, State.WEBHOOK);
+      queue.addRepeat(ballot.page, thread.getElapsedMs() + delayMs);
     }
   }
 
@@ -385,14 +372,14 @@ final class WebhookDispatcher {
     long nowMs = thread.getElapsedMs();
     error = cause.toString();
     errorMs = nowMs;
-    List<WebhookQuestion> questions =
-        call.request.questions().stream().filter(WebhookQuestion::isAwaitingAnswer).toList();
+    List<PendingBallot> ballots =
+        call.request.ballots().stream().filter(PendingBallot::isAwaitingAnswer).toList();
     boolean isUnreachable =
         cause instanceof ConnectException || cause instanceof UnknownHostException;
     if (!isUnreachable) {
-      pending.onResponseLost(questions);
+      pending.onResponseLost(ballots);
     }
-    if (call.kind != Kind.RETRY || call.request.questions().size() > 1 || isUnreachable) {
+    if (call.kind != Kind.RETRY || call.request.ballots().size() > 1 || isUnreachable) {
       outageSignMs = nowMs;
     }
     if (call.kind == Kind.RETRY) {
@@ -402,21 +389,21 @@ final class WebhookDispatcher {
       window.onRetryFailure(nowMs, call.group != null && call.group.delayMs() > 0);
     } else if (call.kind != Kind.PROBE && window.onFailure(call.startMs, nowMs)) {
       LOG.warn(
-          "A webhook request for {} proposals failed, and is retried: {}", questions.size(), error);
+          "A webhook request for {} proposals failed, and is retried: {}", ballots.size(), error);
     }
     if (cause instanceof WebhookClient.RetryAfterException refusal) {
       window.pauseUntil(nowMs + refusal.delayMs);
-      questions.forEach(question -> repeatQuestion(question, 0));
+      ballots.forEach(ballot -> repeatBallot(ballot, 0));
     } else {
       failed.onFailure(
-          call.group == null ? failed.createGroup(questions) : call.group.withQuestions(questions),
+          call.group == null ? failed.createGroup(ballots) : call.group.withBallots(ballots),
           nowMs);
     }
-    if (call.request.questions().isEmpty()) {
-      pending.onPollFailed(question -> repeatQuestion(question, WebhookWindow.MIN_DELAY_MS));
+    if (call.request.ballots().isEmpty()) {
+      pending.onPollFailed(ballot -> repeatBallot(ballot, WebhookWindow.MIN_DELAY_MS));
     }
     if (window.isDown()) {
-      queue.demoteNewBatches(nowMs);
+      queue.demoteNewPages(nowMs);
     }
   }
 }

@@ -11,54 +11,54 @@ import java.util.SequencedSet;
 import java.util.Set;
 
 /**
- * The batches with positions to send to the webhook, in three classes: new batches, open proposals
- * of a backlog or a repeat, and decided proposals.
+ * The pages with positions to send to the webhook, in three classes: new pages, open proposals of a
+ * backlog or a repeat, and decided proposals.
  */
 final class WebhookQueue {
-  private static final int MAX_BATCHES_PER_REQUEST = 256;
+  private static final int MAX_PAGES_PER_REQUEST = 256;
 
-  private final Deque<AwaitingBatch> newBatches = new ArrayDeque<>();
+  private final Deque<AwaitingPage> newPages = new ArrayDeque<>();
   private final Queue<Repeat> repeats =
       new PriorityQueue<>(Comparator.comparingLong(Repeat::dueMs));
-  private final Set<AwaitingBatch> repeatedBatches = new HashSet<>();
-  private final SequencedSet<AwaitingBatch> decidedBatches = new LinkedHashSet<>();
+  private final Set<AwaitingPage> repeatedPages = new HashSet<>();
+  private final SequencedSet<AwaitingPage> decidedPages = new LinkedHashSet<>();
 
-  private record Repeat(AwaitingBatch batch, long dueMs) {}
+  private record Repeat(AwaitingPage page, long dueMs) {}
 
-  /** Adds a batch's open or decided positions to a request. */
+  /** Adds a page's open or decided positions to a request. */
   @FunctionalInterface
   interface Sink {
-    /** Returns false if the request is full before the end of the batch. */
-    boolean addPositions(AwaitingBatch batch, boolean isDecided);
+    /** Returns false if the request is full before the end of the page. */
+    boolean addPositions(AwaitingPage page, boolean isDecided);
   }
 
-  void addNew(AwaitingBatch batch) {
-    newBatches.add(batch);
+  void addNew(AwaitingPage page) {
+    newPages.add(page);
   }
 
-  void addRepeat(AwaitingBatch batch, long dueMs) {
-    if (repeatedBatches.add(batch)) {
-      repeats.add(new Repeat(batch, dueMs));
+  void addRepeat(AwaitingPage page, long dueMs) {
+    if (repeatedPages.add(page)) {
+      repeats.add(new Repeat(page, dueMs));
     }
   }
 
-  void addDecided(AwaitingBatch batch) {
-    decidedBatches.add(batch);
+  void addDecided(AwaitingPage page) {
+    decidedPages.add(page);
   }
 
-  /** Turns the new batches into a backlog, so that they delay no later one. */
-  void demoteNewBatches(long nowMs) {
-    while (!newBatches.isEmpty()) {
-      addRepeat(newBatches.remove(), nowMs);
+  /** Turns the new pages into a backlog, so that they delay no later one. */
+  void demoteNewPages(long nowMs) {
+    while (!newPages.isEmpty()) {
+      addRepeat(newPages.remove(), nowMs);
     }
   }
 
   boolean hasNew() {
-    return !newBatches.isEmpty();
+    return !newPages.isEmpty();
   }
 
   boolean hasBacklog(long nowMs) {
-    return isRepeatDue(nowMs) || !decidedBatches.isEmpty();
+    return isRepeatDue(nowMs) || !decidedPages.isEmpty();
   }
 
   boolean isRepeatDue(long nowMs) {
@@ -66,25 +66,25 @@ final class WebhookQueue {
   }
 
   void drainNew(Sink sink) {
-    for (int count = 0; count < MAX_BATCHES_PER_REQUEST && hasNew(); count++) {
-      if (!sink.addPositions(newBatches.element(), false)) {
+    for (int count = 0; count < MAX_PAGES_PER_REQUEST && hasNew(); count++) {
+      if (!sink.addPositions(newPages.element(), false)) {
         return;
       }
-      newBatches.remove();
+      newPages.remove();
     }
   }
 
   void drainBacklog(Sink sink, long nowMs) {
-    for (int count = 0; count < MAX_BATCHES_PER_REQUEST && hasBacklog(nowMs); count++) {
+    for (int count = 0; count < MAX_PAGES_PER_REQUEST && hasBacklog(nowMs); count++) {
       if (isRepeatDue(nowMs)) {
         Repeat repeat = repeats.remove();
-        repeatedBatches.remove(repeat.batch);
-        if (!sink.addPositions(repeat.batch, false)) {
-          addRepeat(repeat.batch, repeat.dueMs);
+        repeatedPages.remove(repeat.page);
+        if (!sink.addPositions(repeat.page, false)) {
+          addRepeat(repeat.page, repeat.dueMs);
           return;
         }
-      } else if (sink.addPositions(decidedBatches.getFirst(), true)) {
-        decidedBatches.removeFirst();
+      } else if (sink.addPositions(decidedPages.getFirst(), true)) {
+        decidedPages.removeFirst();
       } else {
         return;
       }

@@ -50,7 +50,7 @@ final class WebhookRequestWriter {
   /** Writes each item as a root value, so that a proposal that does not fit can be cut off. */
   private final JsonGenerator json;
 
-  private List<WebhookQuestion> questions = new ArrayList<>();
+  private List<PendingBallot> ballots = new ArrayList<>();
   private int itemCount;
 
   /** An object with the fields that precede the proposals, and the offenders that it lists. */
@@ -93,12 +93,12 @@ final class WebhookRequestWriter {
       body.writeCharSequence(",\"wait_ms\":" + waitMs, StandardCharsets.UTF_8);
     }
     body.writeCharSequence(",\"proposals\":[", StandardCharsets.UTF_8);
-    questions = new ArrayList<>();
+    ballots = new ArrayList<>();
     itemCount = 0;
   }
 
   WebhookRequest finishRequest() {
-    var request = new WebhookRequest(ByteBufUtil.getBytes(body.writeBytes(END)), questions);
+    var request = new WebhookRequest(ByteBufUtil.getBytes(body.writeBytes(END)), ballots);
     if (body.capacity() > INITIAL_CAPACITY) {
       body.clear().capacity(INITIAL_CAPACITY);
     }
@@ -107,10 +107,10 @@ final class WebhookRequestWriter {
 
   /**
    * Adds the changes that the rules pass to the webhook, or returns false if the request is full. A
-   * question that gets no item has its verdict. Rules that read the ledger are evaluated again, so
+   * ballot that gets no item has its verdict. Rules that read the ledger are evaluated again, so
    * that they and the webhook see the same state of each key.
    */
-  boolean addQuestion(WebhookQuestion question, SignedProposal proposal, LedgerView view) {
+  boolean addBallot(PendingBallot ballot, SignedProposal proposal, LedgerView view) {
     if (itemCount > 0 && itemCount + proposal.proposal().changeCount() > MAX_ITEM_COUNT) {
       return false;
     }
@@ -118,7 +118,7 @@ final class WebhookRequestWriter {
     List<Change> changes = new ArrayList<>(inputs.size());
     for (int index = 0; index < inputs.size(); index++) {
       RuleSet.ChangeVerdict change =
-          question.batch.unconditionalPositions.get(question.position) && !view.isDecided()
+          ballot.page.unconditionalPositions.get(ballot.position) && !view.isDecided()
               ? UNCONDITIONAL
               : rules.evaluateChange(inputs.get(index));
       if (change.verdict().action() == Action.WEBHOOK) {
@@ -129,7 +129,7 @@ final class WebhookRequestWriter {
         changes.add(
             new Change(index, inputs.get(index), itemId, change.yesObstacle().orElse(null)));
       } else {
-        question.verdict = question.verdict.combine(change.verdict());
+        ballot.verdict = ballot.verdict.combine(change.verdict());
       }
     }
     if (changes.isEmpty()) {
@@ -141,12 +141,12 @@ final class WebhookRequestWriter {
       }
     } else if (!writeItems(proposal, changes, true, MAX_SINGLE_BODY_BYTES)
         && !writeItems(proposal, changes, false, MAX_SINGLE_BODY_BYTES)) {
-      question.verdict = question.verdict.combine(TOO_LARGE);
+      ballot.verdict = ballot.verdict.combine(TOO_LARGE);
       return true;
     }
-    changes.forEach(change -> question.addItem(change.itemId, change.obstacle));
+    changes.forEach(change -> ballot.addItem(change.itemId, change.obstacle));
     itemCount += changes.size();
-    questions.add(question);
+    ballots.add(ballot);
     return true;
   }
 

@@ -56,8 +56,7 @@ record CheckpointFetcher(
    * Returns whether it imported a checkpoint. If not, the node catches up block by block. The wait
    * for a first answer outlasts {@code probeTimeout} while {@code isAnswerExpected}.
    */
-  boolean fetchIfBehind(
-      Duration probeTimeout, BooleanSupplier isAnswerExpected, Runnable beforeImport) {
+  boolean fetchIfBehind(Duration probeTimeout, BooleanSupplier isAnswerExpected) {
     Set<String> failedPeerIds = new HashSet<>();
     for (int round = 0; round < MAX_ROUND_COUNT; round++) {
       Map<String, SyncMessage.Status> statuses =
@@ -72,7 +71,6 @@ record CheckpointFetcher(
       if (peerIds.isEmpty()) {
         return false;
       }
-      beforeImport.run();
       List<String> askedPeerIds = List.copyOf(peerIds);
       for (PeerOffer offer : requestOffers(peerIds)) {
         if (peerIds.contains(offer.peerId) && importOffer(offer, peerIds)) {

@@ -116,10 +116,8 @@ public final class LedgerSync implements AutoCloseable {
    * @param isJoining whether the node is wiped or joins through a bootstrap peer, so that it is
    *     worth waiting longer for the first answer
    * @param hasOpenSocket whether a peer may yet answer, which prolongs that wait
-   * @param beforeImport runs before each round of imports, while the ledger has its old state
    */
-  public boolean fetchCheckpointAtStart(
-      boolean isJoining, BooleanSupplier hasOpenSocket, Runnable beforeImport) {
+  public boolean fetchCheckpointAtStart(boolean isJoining, BooleanSupplier hasOpenSocket) {
     Stopwatch stopwatch = Stopwatch.createStarted();
     long stateAgeMs = System.currentTimeMillis() - ledger.getFinalizedState().timestampMs();
     return stateAgeMs > RECENT_STATE_AGE.toMillis()
@@ -128,20 +126,19 @@ public final class LedgerSync implements AutoCloseable {
             () ->
                 isJoining
                     && hasOpenSocket.getAsBoolean()
-                    && stopwatch.elapsed().compareTo(MAX_JOINING_PROBE_TIME) < 0,
-            beforeImport);
+                    && stopwatch.elapsed().compareTo(MAX_JOINING_PROBE_TIME) < 0);
   }
 
   /**
    * Like {@link #fetchCheckpointAtStart}, for a ledger that is before the epoch of {@code trusted}.
    * Catch-up would trust retired keys there, so this blocks until a peer delivers a checkpoint.
    */
-  public boolean fetchTrustedCheckpoint(TrustedHead trusted, Runnable beforeImport) {
+  public boolean fetchTrustedCheckpoint(TrustedHead trusted) {
     if (ledger.getFinalizedState().epoch().number() >= trusted.getEpochNumber()) {
       return false;
     }
     var fetcher = new CheckpointFetcher(ledger, client, peers, Long.MIN_VALUE, trusted);
-    while (!fetcher.fetchIfBehind(JOINING_PROBE_TIMEOUT, () -> false, beforeImport)) {
+    while (!fetcher.fetchIfBehind(JOINING_PROBE_TIMEOUT, () -> false)) {
       LOG.warn(
           "this node waits for a checkpoint of epoch {} or later, which trusted_head_file requires",
           trusted.getEpochNumber());
@@ -154,13 +151,12 @@ public final class LedgerSync implements AutoCloseable {
 
   @VisibleForTesting
   boolean fetchCheckpointIfBehind(Duration probeTimeout) {
-    return fetchCheckpointIfBehind(probeTimeout, () -> false, () -> {});
+    return fetchCheckpointIfBehind(probeTimeout, () -> false);
   }
 
-  boolean fetchCheckpointIfBehind(
-      Duration probeTimeout, BooleanSupplier isAnswerExpected, Runnable beforeImport) {
+  boolean fetchCheckpointIfBehind(Duration probeTimeout, BooleanSupplier isAnswerExpected) {
     return new CheckpointFetcher(ledger, client, peers, settings.maxReplayCost, TrustedHead.GENESIS)
-        .fetchIfBehind(probeTimeout, isAnswerExpected, beforeImport);
+        .fetchIfBehind(probeTimeout, isAnswerExpected);
   }
 
   /** Starts or resumes the backfill of the blocks that a checkpoint skipped, if there are any. */

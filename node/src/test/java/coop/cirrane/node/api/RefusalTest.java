@@ -21,7 +21,6 @@ import coop.cirrane.node.CirraneNode;
 import coop.cirrane.node.TestSupport;
 import coop.cirrane.node.config.MemberKey;
 import coop.cirrane.node.config.NodeConfig;
-import coop.cirrane.node.policy.DecidedProposals;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.http.HttpResponse;
@@ -288,17 +287,8 @@ class RefusalTest {
             assertThrows(
                 HistoryUnavailableException.class,
                 () ->
-                    DecidedProposals.create(
-                            createArchive(hideEntry),
-                            "node-0",
-                            cluster
-                                .getNode(0)
-                                .createNodeAccess()
-                                .genesis()
-                                .snapshot()
-                                .getNode(0)
-                                .ed25519Key())
-                        .find(decided.id())));
+                    OutcomeLookup.findUnexpiredDecisionIndex(
+                        createArchive(hideEntry), decided.id())));
   }
 
   private static LedgerArchive createArchive(BiFunction<String, Object, Object> alterResult) {

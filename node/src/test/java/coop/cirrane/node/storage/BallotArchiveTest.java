@@ -28,7 +28,6 @@ import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.archive.BundleTooLargeException;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
-import coop.cirrane.node.policy.ReplicaAccess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.BitSet;
@@ -246,37 +245,6 @@ class BallotArchiveTest {
           new ReceiptVerifier(large.scheme(), large.genesis())
               .verify(archive.createBundle(LongStream.range(0, 100).boxed().toList(), head, 0))
               .size());
-    }
-  }
-
-  @Test
-  void aDamagedBlockOfAClosedBatchIsUnavailableToThePolicy() throws IOException {
-    long height;
-    try (LedgerStorage storage = openStorage(network)) {
-      TestChain chain = new TestChain(network, storage.getStore());
-      chain.commitEmptyBlock();
-      storage.getStore().sealSegments();
-      height = chain.getState().height() + 1;
-      chain.approveProposals(chain.createProposal(ProposalType.DISPATCH_RULE, "key", "1"));
-      chain.advanceTime(20_000);
-      chain.commitEmptyBlock();
-      chain.commitEmptyBlock();
-    }
-    TestFiles.flipBit(TestFiles.listSegments(directory).getLast(), 40);
-    try (LedgerStorage storage =
-        LedgerStorage.open(directory, network.genesis(), network.scheme(), _ -> {})) {
-      ReplicaAccess access =
-          ReplicaAccess.create(
-              storage.getLedger(),
-              storage.getStore(),
-              null,
-              _ -> {},
-              _ -> false,
-              _ -> Choice.BLANK,
-              (_, _) -> {},
-              () -> true,
-              _ -> {});
-      assertThrows(HistoryUnavailableException.class, () -> access.readProposals().apply(height));
     }
   }
 

@@ -40,7 +40,6 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -234,21 +233,6 @@ class LedgerSyncTest {
     TestSupport.waitUntil("the backfill", () -> storage.getStore().getContiguousHeight() == 100);
   }
 
-  @Test
-  void reportsACheckpointBeforeItReplacesTheState() throws Exception {
-    extendChain(100);
-    bootstrapPeerIds = List.of("bootstrap:old");
-    startPeer("bootstrap:old", chainStore, Optional::of);
-    restartNode();
-    List<Long> heights = new ArrayList<>();
-    assertTrue(
-        sync.fetchCheckpointIfBehind(
-            PROBE_TIMEOUT,
-            () -> false,
-            () -> heights.add(storage.getLedger().getFinalizedState().height())));
-    assertEquals(0, heights.getLast());
-  }
-
   private static void changeWeight(TestChain target, int weight) {
     target.approveProposals(
         target.createProposal(ProposalType.WEIGHT_CHANGE, OWN_ID, Integer.toString(weight)));
@@ -290,14 +274,14 @@ class LedgerSyncTest {
     }
     restartNode();
     TrustedHead trusted = readTrustedHead(chain);
-    var fetch = CompletableFuture.supplyAsync(() -> sync.fetchTrustedCheckpoint(trusted, () -> {}));
+    var fetch = CompletableFuture.supplyAsync(() -> sync.fetchTrustedCheckpoint(trusted));
     TestSupport.waitUntil("the forged offers", () -> forgedOffers.availablePermits() >= 3);
     startHonestPeers();
 
     assertTrue(fetch.join());
     assertEquals(chain.getState().blockHash(), storage.getLedger().getFinalizedState().blockHash());
     restartNode();
-    assertFalse(sync.fetchTrustedCheckpoint(readTrustedHead(chain), () -> {}));
+    assertFalse(sync.fetchTrustedCheckpoint(readTrustedHead(chain)));
   }
 
   @ParameterizedTest(name = "trustedEpochNumber={0}")
@@ -538,8 +522,7 @@ class LedgerSyncTest {
                 startHonestPeers();
               }
               return true;
-            },
-            () -> {}));
+            }));
   }
 
   @Test

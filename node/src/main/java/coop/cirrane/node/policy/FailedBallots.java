@@ -14,11 +14,11 @@ import java.util.Queue;
 import java.util.function.Consumer;
 
 /**
- * The questions of failed requests. One proposal can make a webhook fail, so each failure splits
- * its group, between members first, until that proposal stands alone. Members take turns, and one
- * whose proposals fail while others succeed gets requests of its own for a while.
+ * The ballots of failed requests. One proposal can make a webhook fail, so each failure splits its
+ * group, between members first, until that proposal stands alone. Members take turns, and one whose
+ * proposals fail while others succeed gets requests of its own for a while.
  */
-final class FailedQuestions {
+final class FailedBallots {
   private static final long MIN_RETRY_DELAY_MS = 500;
   private static final long MAX_RETRY_DELAY_MS = 16_000;
   private static final long QUARANTINE_MS = 60_000;
@@ -30,14 +30,14 @@ final class FailedQuestions {
   private static final String MIXED = "";
 
   /**
-   * Questions that are sent together.
+   * Ballots that are sent together.
    *
    * @param successCount the number of successful requests before the first failure
    * @param delayMs how long the group has waited since it failed alone
    */
-  record Group(List<WebhookQuestion> questions, long successCount, long delayMs, long dueMs) {
-    Group withQuestions(List<WebhookQuestion> newQuestions) {
-      return new Group(new ArrayList<>(newQuestions), successCount, delayMs, dueMs);
+  record Group(List<PendingBallot> ballots, long successCount, long delayMs, long dueMs) {
+    Group withBallots(List<PendingBallot> newBallots) {
+      return new Group(new ArrayList<>(newBallots), successCount, delayMs, dueMs);
     }
   }
 
@@ -46,7 +46,7 @@ final class FailedQuestions {
 
   private final Map<String, Long> quarantineEndsMs = new HashMap<>();
 
-  /** Per quarantined member, the group that collects its new questions. */
+  /** Per quarantined member, the group that collects its new ballots. */
   private final Map<String, Group> newGroups = new HashMap<>();
 
   private long successCount;
@@ -58,17 +58,17 @@ final class FailedQuestions {
   }
 
   /** Returns the group of a request that has not failed before. */
-  Group createGroup(List<WebhookQuestion> questions) {
-    return new Group(questions, successCount, 0, 0);
+  Group createGroup(List<PendingBallot> ballots) {
+    return new Group(ballots, successCount, 0, 0);
   }
 
-  /** After an outage, passes on its questions, which full requests send sooner than halves. */
-  void onSuccess(Consumer<WebhookQuestion> onReleased) {
+  /** After an outage, passes on its ballots, which full requests send sooner than halves. */
+  void onSuccess(Consumer<PendingBallot> onReleased) {
     if (unconfirmedGroupCount > MAX_UNCONFIRMED_GROUP_COUNT) {
       for (Queue<Group> groups : groupsByMember.values()) {
         groups.stream()
             .filter(group -> !isConfirmed(group))
-            .forEach(group -> group.questions.forEach(onReleased));
+            .forEach(group -> group.ballots.forEach(onReleased));
         groups.removeIf(group -> !isConfirmed(group));
       }
       groupsByMember.values().removeIf(Queue::isEmpty);
@@ -78,41 +78,41 @@ final class FailedQuestions {
   }
 
   void onFailure(Group group, long nowMs) {
-    List<WebhookQuestion> questions = new ArrayList<>(group.questions);
-    if (questions.isEmpty()) {
+    List<PendingBallot> ballots = new ArrayList<>(group.ballots);
+    if (ballots.isEmpty()) {
       return;
     }
-    String memberId = getQueueKey(questions);
+    String memberId = getQueueKey(ballots);
     if (!isConfirmed(group)) {
       unconfirmedGroupCount++;
     } else if (!memberId.equals(MIXED)) {
       quarantineEndsMs.put(memberId, nowMs + QUARANTINE_MS);
     }
-    if (questions.size() == 1) {
+    if (ballots.size() == 1) {
       long delayMs = Math.clamp(2 * group.delayMs, MIN_RETRY_DELAY_MS, MAX_RETRY_DELAY_MS);
-      addGroup(new Group(questions, group.successCount, delayMs, nowMs + delayMs));
+      addGroup(new Group(ballots, group.successCount, delayMs, nowMs + delayMs));
       return;
     }
-    questions.sort(
-        Comparator.<WebhookQuestion, Boolean>comparing(
-                question -> isQuarantined(question.memberId, nowMs))
-            .thenComparing(question -> question.memberId));
-    int splitIndex = findSplitIndex(questions, nowMs);
+    ballots.sort(
+        Comparator.<PendingBallot, Boolean>comparing(
+                ballot -> isQuarantined(ballot.memberId, nowMs))
+            .thenComparing(ballot -> ballot.memberId));
+    int splitIndex = findSplitIndex(ballots, nowMs);
     Group half = new Group(List.of(), group.successCount, 0, nowMs);
-    addGroup(half.withQuestions(questions.subList(0, splitIndex)));
-    addGroup(half.withQuestions(questions.subList(splitIndex, questions.size())));
+    addGroup(half.withBallots(ballots.subList(0, splitIndex)));
+    addGroup(half.withBallots(ballots.subList(splitIndex, ballots.size())));
   }
 
   /**
    * Returns where the quarantined members begin, or else the boundary between members that is
    * nearest to the middle, or else the middle.
    */
-  private int findSplitIndex(List<WebhookQuestion> questions, long nowMs) {
-    int middle = questions.size() / 2;
+  private int findSplitIndex(List<PendingBallot> ballots, long nowMs) {
+    int middle = ballots.size() / 2;
     int bestIndex = 0;
-    for (int index = 1; index < questions.size(); index++) {
-      String previousId = questions.get(index - 1).memberId;
-      String memberId = questions.get(index).memberId;
+    for (int index = 1; index < ballots.size(); index++) {
+      String previousId = ballots.get(index - 1).memberId;
+      String memberId = ballots.get(index).memberId;
       if (isQuarantined(memberId, nowMs) && !isQuarantined(previousId, nowMs)) {
         return index;
       }
@@ -124,17 +124,15 @@ final class FailedQuestions {
     return bestIndex > 0 ? bestIndex : middle;
   }
 
-  private static String getQueueKey(List<WebhookQuestion> questions) {
-    String memberId = questions.getFirst().memberId;
-    return questions.stream().allMatch(question -> question.memberId.equals(memberId))
-        ? memberId
-        : MIXED;
+  private static String getQueueKey(List<PendingBallot> ballots) {
+    String memberId = ballots.getFirst().memberId;
+    return ballots.stream().allMatch(ballot -> ballot.memberId.equals(memberId)) ? memberId : MIXED;
   }
 
   void addGroup(Group group) {
     groupsByMember
         .computeIfAbsent(
-            getQueueKey(group.questions),
+            getQueueKey(group.ballots),
             _ -> new PriorityQueue<>(Comparator.comparingLong(Group::dueMs)))
         .add(group);
   }
@@ -144,15 +142,15 @@ final class FailedQuestions {
         && quarantineEndsMs.getOrDefault(memberId, Long.MIN_VALUE) > nowMs;
   }
 
-  /** Adds a question of a quarantined member that has not been sent. */
-  void addQuarantined(WebhookQuestion question, long nowMs) {
-    Group group = newGroups.get(question.memberId);
+  /** Adds a ballot of a quarantined member that has not been sent. */
+  void addQuarantined(PendingBallot ballot, long nowMs) {
+    Group group = newGroups.get(ballot.memberId);
     if (group == null) {
-      group = new Group(new ArrayList<>(List.of(question)), -1, 0, nowMs);
-      newGroups.put(question.memberId, group);
+      group = new Group(new ArrayList<>(List.of(ballot)), -1, 0, nowMs);
+      newGroups.put(ballot.memberId, group);
       addGroup(group);
     } else {
-      group.questions.add(question);
+      group.ballots.add(ballot);
     }
   }
 

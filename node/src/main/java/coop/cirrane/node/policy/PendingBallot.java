@@ -7,19 +7,17 @@ import coop.cirrane.node.policy.rules.Verdict;
 import org.jspecify.annotations.Nullable;
 
 /** One proposal about which the webhook is asked. It holds none of the proposal's content. */
-final class WebhookQuestion {
+final class PendingBallot {
   private static final Verdict YES = new Verdict(Action.YES, "webhook", false);
 
-  final AwaitingBatch batch;
+  final AwaitingPage page;
   final int position;
-  final Digest proposalId;
   final String memberId;
-  final long deadlineMs;
 
   /** Whether the proposal had its outcome when it was sent. */
   final boolean wasDecided;
 
-  /** Whether the position was in {@link AwaitingBatch#unpromisedPositions} when it was sent. */
+  /** Whether the position was in {@link AwaitingPage#unpromisedPositions} when it was sent. */
   final boolean wasUnpromised;
 
   /** The first of the changes that go to the webhook. */
@@ -44,21 +42,18 @@ final class WebhookQuestion {
    *
    * @param yesObstacle what turns its yes into a manual ballot
    */
-  record Item(
-      WebhookQuestion question, Digest id, @Nullable Verdict yesObstacle, @Nullable Item next) {
+  record Item(PendingBallot ballot, Digest id, @Nullable Verdict yesObstacle, @Nullable Item next) {
     Verdict applyObstacle(Verdict answer) {
       return answer.action() == Action.YES && yesObstacle != null ? yesObstacle : answer;
     }
   }
 
-  WebhookQuestion(AwaitingBatch batch, int position, SignedProposal proposal) {
-    this.batch = batch;
+  PendingBallot(AwaitingPage page, int position, SignedProposal proposal) {
+    this.page = page;
     this.position = position;
-    proposalId = proposal.id();
     memberId = proposal.proposal().memberId();
-    deadlineMs = proposal.proposal().deadlineMs();
-    wasDecided = batch.decidedPositions.get(position);
-    wasUnpromised = batch.unpromisedPositions.get(position);
+    wasDecided = page.decidedPositions.get(position);
+    wasUnpromised = page.unpromisedPositions.get(position);
   }
 
   void addItem(Digest itemId, @Nullable Verdict yesObstacle) {
@@ -77,8 +72,7 @@ final class WebhookQuestion {
 
   /** Returns false once the position has a choice, awaits the operator, or cannot be sent again. */
   boolean isAwaitingAnswer() {
-    AwaitingBatch.State state = batch.getState(position);
-    return state == AwaitingBatch.State.ANSWER
-        || (state == AwaitingBatch.State.WEBHOOK && !batch.isRemoved);
+    AwaitingPage.State state = page.getState(position);
+    return state == AwaitingPage.State.ANSWER || state == AwaitingPage.State.WEBHOOK;
   }
 }
