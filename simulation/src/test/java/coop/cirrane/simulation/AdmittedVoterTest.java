@@ -26,7 +26,7 @@ class AdmittedVoterTest extends ClusterTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aRestartRepeatsTheQuestionUnlessTheJournalIsLost(boolean losesJournal) {
+  void aRestartAsksThePolicyAgainWithOrWithoutAJournal(boolean losesJournal) {
     start(createOptions(1, 4).setVotePattern(this::chooseBallot));
     SignedProposal proposal = submitProposal();
     advanceSeconds(1);
@@ -49,6 +49,7 @@ class AdmittedVoterTest extends ClusterTest {
     cluster.runUntilReady(TIMEOUT);
     advanceSeconds(3);
 
-    assertEquals(losesJournal ? 0 : 1, answerCount);
+    assertEquals(1, answerCount);
+    assertEquals(Choice.NO, cluster.getInvariants().getRecordedChoice(node.getId(), proposal.id()));
   }
 }

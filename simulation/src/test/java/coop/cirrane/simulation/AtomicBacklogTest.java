@@ -3,7 +3,7 @@ package coop.cirrane.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import coop.cirrane.consensus.signing.SigningRequest;
+import coop.cirrane.consensus.ballotsigning.BallotRequest;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
@@ -16,7 +16,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -77,7 +76,7 @@ class AtomicBacklogTest extends ClusterTest {
   }
 
   @Test
-  void aRefusedSetKeepsTheDeadlineOrderOfItsBatches() {
+  void aRefusedRecordKeepsTheOrderOfItsPages() {
     startCluster();
     plain = client.submit(ProposalType.DISPATCH_RULE, Duration.ofMinutes(2));
     advanceSeconds(1);
@@ -88,7 +87,7 @@ class AtomicBacklogTest extends ClusterTest {
     Set<SimulatedNode> refusingNodes = new HashSet<>();
     for (SimulatedNode node : cluster.getNodes()) {
       node.getProcess()
-          .setSignerRefusals(request -> isMergedSet(request) && refusingNodes.add(node));
+          .setSignerRefusals(request -> isMergedRecord(request) && refusingNodes.add(node));
     }
     voteBeforeDeadline(plain.proposal().deadlineMs(), 41);
     client.waitUntilSettled(TIMEOUT);
@@ -96,12 +95,9 @@ class AtomicBacklogTest extends ClusterTest {
     assertTrue(getEntry(plain).index() < 10, "index " + getEntry(plain).index());
   }
 
-  /** Returns whether the request holds the ballot on the plain proposal's batch, among others. */
-  private static boolean isMergedSet(SigningRequest request) {
-    return request instanceof SigningRequest.SignBallots set
-        && set.batches().size() > 1
-        && set.batches().stream()
-            .anyMatch(item -> item.opening().height() == 1 && item.choices().countBallots() > 0);
+  /** Returns whether the request holds the ballot on the plain proposal, among others. */
+  private static boolean isMergedRecord(BallotRequest.SignRecord request) {
+    return request.choices().firstNumber() == 0 && request.choices().countBallots() > 1;
   }
 
   private long countExpired() {
@@ -209,9 +205,8 @@ class AtomicBacklogTest extends ClusterTest {
   }
 
   @Test
-  @Tag("known-issue")
-  void knownIssueAMillionChangesExpireDespiteTheMargin() {
+  void aMillionChangesPassWithinTheMargin() {
     voteOnBacklog(500, 2_048, 0);
-    assertTrue(countExpired() > 0, "fixed: expect that none expires, and rename this test");
+    assertEquals(0, countExpired());
   }
 }

@@ -5,13 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.host.ReplicaConfig;
+import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.ballot.Choice;
-import coop.cirrane.core.block.BlockBody;
-import coop.cirrane.core.block.Rejoin;
-import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -54,7 +52,7 @@ class BadLeaderTest extends ClusterTest {
 
     @Override
     public void receive(NodeProcess process, String peerId, Message message) {
-      if (!isActive || !(message instanceof Message.Escalation || isOmitted.test(message))) {
+      if (!isActive || !(message instanceof Message.InputEscalation || isOmitted.test(message))) {
         Behavior.super.receive(process, peerId, message);
       }
     }
@@ -108,7 +106,7 @@ class BadLeaderTest extends ClusterTest {
   }
 
   @Test
-  void rejoinRecordsOfOneNodeCauseOneBlockPerMinute() {
+  void fencesOfOneNodeCauseOneBlockPerMinute() {
     start(createOptions(1, 7).setBehavior(0, SCRIPTED));
     long initialHeight = 0;
     for (int second = 0; second < 180; second++) {
@@ -116,20 +114,9 @@ class BadLeaderTest extends ClusterTest {
         initialHeight = getCommittedHeight();
       }
       Adversary adversary = getAdversary();
-      Digest nonce = adversary.drawRejoinNonce();
-      Rejoin rejoin =
-          new Rejoin(
-              0,
-              nonce,
-              cluster
-                  .getNode(0)
-                  .getKeys()
-                  .ed25519()
-                  .sign(Rejoin.toSignedBytes(getEpoch().id(), nonce)));
-      BlockBody body =
-          new BlockBody(0, List.of(), List.of(), List.of(), List.of(), List.of(rejoin));
-      adversary.process().transmit(adversary.getPeerIds(), new Message.Submission(0, body));
-      adversary.process().transmit(adversary.getPeerIds(), new Message.Escalation(0, body));
+      Inputs body = Inputs.ofFence(getForger(0).signFence());
+      adversary.process().transmit(adversary.getPeerIds(), new Message.InputSubmission(0, body));
+      adversary.process().transmit(adversary.getPeerIds(), new Message.InputEscalation(0, body));
       advanceSeconds(1);
     }
     long blockCount = getCommittedHeight() - initialHeight;
@@ -187,8 +174,8 @@ class BadLeaderTest extends ClusterTest {
         new Censor(
             message ->
                 omitsProposals
-                    && message instanceof Message.Submission submission
-                    && submission.items().proposals().stream()
+                    && message instanceof Message.InputSubmission submission
+                    && submission.inputs().proposals().stream()
                         .anyMatch(signed -> signed.proposal().key().equals("omitted")));
     start(
         createOptions(seed, 7)
@@ -229,10 +216,12 @@ class BadLeaderTest extends ClusterTest {
         // Some are late, and some become late on their way to the leader.
         Duration lifetime =
             round % 2 == 0 ? LIFETIME : Duration.ofMillis(10L * (round % 100) - 300);
-        BlockBody input =
-            BlockBody.ofProposals(
+        Inputs input =
+            Inputs.ofProposals(
                 List.of(client.createProposal(ProposalType.DISPATCH_RULE, "key", value, lifetime)));
-        getAdversary().process().transmit(List.of(node.getId()), new Message.Escalation(0, input));
+        getAdversary()
+            .process()
+            .transmit(List.of(node.getId()), new Message.InputEscalation(0, input));
       }
       cluster.advanceTime(Duration.ofMillis(100));
     }
@@ -305,7 +294,7 @@ class BadLeaderTest extends ClusterTest {
   @Test
   void onlySuccessiveFailuresRaiseTheTimeoutAndAGoodWindowRestoresIt() {
     List<Censor> censors =
-        Stream.generate(() -> new Censor(message -> message instanceof Message.Submission))
+        Stream.generate(() -> new Censor(message -> message instanceof Message.InputSubmission))
             .limit(2)
             .toList();
     start(createOptions(1, 7).setBehavior(0, censors.get(0)).setBehavior(1, censors.get(1)));

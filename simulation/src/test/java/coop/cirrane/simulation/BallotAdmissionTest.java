@@ -4,28 +4,27 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.protocol.Message;
-import coop.cirrane.consensus.protocol.SharedSet;
-import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.Choice;
-import coop.cirrane.core.ballot.Sheet;
-import coop.cirrane.core.block.BlockBody;
-import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.evidence.OffenseKind;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.range.RangeRecord;
+import coop.cirrane.core.range.VoterAttestation;
 import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.LedgerState;
-import coop.cirrane.ledger.TestNetwork;
+import coop.cirrane.ledger.engine.EngineBuilder;
 import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.byzantine.BlocDissenter;
+import coop.cirrane.simulation.byzantine.RecordForger;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.ClusterOptions;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,21 +36,14 @@ class BallotAdmissionTest extends ClusterTest {
   private Adversary adversary;
 
   @Test
-  void validSharesWithAnInvalidSumAreRecordedAsSets() {
+  void validBlsSignaturesWithAnInvalidSumAreRecordedSingly() {
     ClusterOptions options =
         new ClusterOptions(1, List.of(1, 1, 1, 900, 900, 900, 900)).useCancellingKeys();
     for (int index = 0; index < 3; index++) {
       options.setBehavior(index, new BlocDissenter());
     }
     start(options);
-    // Their replicas would rejoin on seeing ballots that their journals lack, which ends windows.
-    cluster
-        .getNetwork()
-        .setFilter(
-            (sender, _, message) ->
-                sender.isHonest()
-                    || !(message instanceof Message.Submission
-                        || message instanceof Message.Escalation));
+
     rotateLeaderUntil(SimulatedNode::isHonest);
     long nullifiedWindowCount = cluster.getNewestStatus().nullifiedWindowCount();
 
@@ -61,14 +53,16 @@ class BallotAdmissionTest extends ClusterTest {
 
     assertEquals(nullifiedWindowCount, cluster.getNewestStatus().nullifiedWindowCount());
     for (int index = 0; index < 3; index++) {
-      assertTrue(countRecordedSets(index) > 0, "the chain lacks the set of node " + index);
+      assertTrue(countSingleRecords(index) > 0, "the chain lacks the record of node " + index);
     }
   }
 
-  private long countRecordedSets(int signerIndex) {
-    return cluster.getInvariants().getBlocks().stream()
-        .flatMap(block -> block.getBody().ballotSets().stream())
-        .filter(set -> set.signerIndex() == signerIndex)
+  private long countSingleRecords(int voterNumber) {
+    return listInputs(RangeRecord.class, 0).stream()
+        .filter(
+            record ->
+                record.attestation() instanceof VoterAttestation.Single single
+                    && single.voterNumber() == voterNumber)
         .count();
   }
 
@@ -80,8 +74,8 @@ class BallotAdmissionTest extends ClusterTest {
     adversary = new Adversary(cluster.getNode(0).getProcess());
   }
 
-  /** Passes a batch of two proposals without a ballot of node 0. */
-  private Digest decideBatch() {
+  /** Passes a page of two proposals without a ballot of node 0. */
+  private SignedProposal decidePage() {
     List<SignedProposal> proposals =
         Stream.generate(
                 () -> client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME))
@@ -89,15 +83,8 @@ class BallotAdmissionTest extends ClusterTest {
             .toList();
     cluster.getNode(1).execute(replica -> proposals.forEach(replica::submitProposal));
     assertOutcome(Outcome.PASSED, proposals.getLast());
-    return getDecision(proposals.getLast()).openingHash();
-  }
-
-  private static Sheet createSheet(Digest openingHash, String choices) {
-    return new Sheet(openingHash, TestNetwork.parseChoices(choices));
-  }
-
-  private SharedSet signSheets(Sheet... sheets) {
-    return Adversary.signSheets(getEpoch().id(), 0, adversary.process().getKeys(), List.of(sheets));
+    advanceSeconds(1);
+    return proposals.getLast();
   }
 
   private void assertOffenseIsProved() {
@@ -109,70 +96,69 @@ class BallotAdmissionTest extends ClusterTest {
   }
 
   @Test
-  void conflictingSharesOfSetsWithInvalidSignaturesAreProved() {
+  void conflictingBlsSignaturesOfRecordsWithInvalidSignaturesAreProvedOrCountForNothing() {
     startWithFaultyNode(SCRIPTED);
     rotateLeaderUntil(SimulatedNode::isHonest);
-    Digest openingHash = decideBatch();
+    SignedProposal proposal = decidePage();
     adversary.sendToLeader(
-        new Message.Ballots(
+        new Message.Records(
             0,
             false,
             Stream.of("yy", "nn")
                 .map(
                     choices ->
-                        adversary.invalidateSetSignature(
-                            signSheets(createSheet(openingHash, choices))))
+                        RecordForger.invalidateSignature(
+                            adversary, forgeRecord(0, proposal, choices)))
                 .toList()));
-    assertOffenseIsProved();
+    advanceSeconds(10);
+    assertTrue(
+        !cluster.getInvariants().isBallotRecorded("n0000", proposal.id())
+            || !cluster.getInvariants().getOffenses().isEmpty());
   }
 
   @ParameterizedTest(name = "secondChoices={0}")
   @ValueSource(strings = {"nn", "n"})
-  void conflictingEscalatedSetsAreProved(String secondChoices) {
+  void conflictingEscalatedRecordsAreProved(String secondChoices) {
     startWithFaultyNode(SCRIPTED);
     rotateLeaderUntil(SimulatedNode::isHonest);
-    Digest openingHash = decideBatch();
+    SignedProposal proposal = decidePage();
     for (String choices : List.of("y", secondChoices)) {
-      BlockBody input =
-          BlockBody.ofBallotSets(
-              List.of(signSheets(createSheet(openingHash, choices)).set()), List.of());
-      adversary.process().transmit(adversary.getPeerIds(), new Message.Escalation(0, input));
+      adversary
+          .process()
+          .transmit(
+              adversary.getPeerIds(),
+              getForger(0).createEscalation(forgeRecord(0, proposal, choices)));
       advanceSeconds(2);
     }
     assertOffenseIsProved();
   }
 
-  /** A leaf of three choices does not fit its batch, so it counts for nothing. */
   @ParameterizedTest(name = "first={0}, second={1}")
-  @CsvSource({"y, nn", "yy, n", "y, nnn", "yyy, n"})
-  void conflictingSetsThatOnlyTheirLeaderReceivedAreProved(
+  @CsvSource({"y, nn", "yy, n"})
+  void conflictingRecordsThatOnlyTheirLeaderReceivedAreProved(
       String firstChoices, String secondChoices) {
     startWithFaultyNode(SCRIPTED);
     rotateLeaderUntil(node -> !node.isHonest());
-    Digest openingHash = decideBatch();
-    List<BallotSet> sets =
+    SignedProposal proposal = decidePage();
+    List<RangeRecord> records =
         Stream.of(firstChoices, secondChoices)
-            .map(
-                choices ->
-                    signSheets(createSheet(openingHash, choices), createSheet(decideBatch(), "y"))
-                        .set())
+            .map(choices -> forgeRecord(0, proposal, choices).record())
             .toList();
-    advanceSeconds(1);
     assertTrue(adversary.isLeader());
     Ledger ledger = adversary.process().getLedger();
     LedgerState parent = ledger.getFinalizedState();
     cluster.getNetwork().setFilter((_, receiver, _) -> receiver.isHonest());
-    for (BallotSet set : sets) {
+    for (RangeRecord record : records) {
       BlockBuilder builder =
           ledger.startBlock(parent, parent.view() + 1, 0, cluster.getWallTimeMs());
-      assertTrue(builder.addBallotSet(set));
+      assertEquals(Optional.empty(), ((EngineBuilder) builder).executor().addRecord(record));
       ExecutedBlock executed = builder.build();
       adversary
           .process()
           .transmit(adversary.getPeerIds(), adversary.signBlock(executed.block(), List.of()));
       parent = executed.state();
     }
-    cluster.runUntil("both sets are recorded", TIMEOUT, () -> countRecordedSets(0) == 2);
+    cluster.runUntil("both are recorded", TIMEOUT, () -> countSingleRecords(0) == 2);
     cluster.getNode(0).crash();
     assertOffenseIsProved();
   }

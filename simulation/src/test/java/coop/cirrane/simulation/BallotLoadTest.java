@@ -4,29 +4,26 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.protocol.Message;
-import coop.cirrane.consensus.protocol.Schedule;
-import coop.cirrane.consensus.protocol.SharedSet;
-import coop.cirrane.consensus.signing.DeferredChoice;
+import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.Limits;
-import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.Choice;
-import coop.cirrane.core.ballot.ChoiceVector;
-import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.block.Block;
-import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
-import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.range.Anchor;
+import coop.cirrane.core.range.RangeChoices;
+import coop.cirrane.core.range.RangeRecord;
+import coop.cirrane.core.range.VoterAttestation;
 import coop.cirrane.crypto.BlsSignature;
-import coop.cirrane.ledger.OpenPosition;
 import coop.cirrane.simulation.byzantine.Adversary;
+import coop.cirrane.simulation.byzantine.RecordForger;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.ClusterOptions;
 import coop.cirrane.simulation.cluster.NodeProcess;
@@ -35,23 +32,19 @@ import coop.cirrane.simulation.cluster.SimulatedNode;
 import coop.cirrane.simulation.invariant.RetainedMemory;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What ballots cost stays bounded, whatever nodes send and however many proposals are open. */
 class BallotLoadTest extends ClusterTest {
-  private List<BlockBody> listBodies(long fromHeight) {
-    return cluster.getInvariants().getBlocks().stream()
-        .skip(fromHeight)
-        .map(Block::getBody)
+  private List<RangeRecord> listSingleRecords(long fromHeight) {
+    return listInputs(RangeRecord.class, fromHeight).stream()
+        .filter(record -> record.attestation() instanceof VoterAttestation.Single)
         .toList();
   }
 
@@ -63,20 +56,20 @@ class BallotLoadTest extends ClusterTest {
   }
 
   @Test
-  void identicalSheetsStillFormAggregatesBesideAnInvalidShare() {
+  void identicalRecordsStillFormAggregatesBesideAnInvalidBlsSignature() {
     Behavior forger =
         new Behavior() {
           @Override
           public void send(NodeProcess process, List<String> peerIds, Message message) {
-            BlsSignature share = process.getKeys().bls().sign(new byte[1]);
+            BlsSignature invalid = process.getKeys().bls().sign(new byte[1]);
             process.transmit(
                 peerIds,
-                message instanceof Message.Ballots ballots
-                    ? Adversary.replaceSets(
-                        ballots,
-                        shared ->
-                            new SharedSet(
-                                shared.set(), Lists.transform(shared.shares(), _ -> share)))
+                message instanceof Message.Records sent
+                    ? RecordForger.replaceRecords(
+                        sent,
+                        each ->
+                            new SubmittedRecord(
+                                each.record(), each.blsSignature().map(_ -> invalid)))
                     : message);
           }
         };
@@ -84,17 +77,16 @@ class BallotLoadTest extends ClusterTest {
     submitProposals(20, 400);
     client.waitUntilSettled(TIMEOUT);
 
-    // A block can catch one or two honest sheets alone, which is not worth an aggregate.
-    long honestSetCount =
-        listBodies(0).stream()
-            .flatMap(body -> body.ballotSets().stream())
-            .filter(set -> set.signerIndex() != 7)
+    // A block can catch one or two honest records alone, which is not worth an aggregate.
+    long honestCount =
+        listSingleRecords(0).stream()
+            .filter(record -> new SubmittedRecord(record).getVoterNumber() != 7)
             .count();
-    assertTrue(honestSetCount < 2 * 20, "sets of honest nodes: " + honestSetCount);
+    assertTrue(honestCount < 2 * 20, "records of honest nodes: " + honestCount);
   }
 
   @Test
-  void nodesSendSharesOnlyWhileTheirSheetsMatch() {
+  void nodesSendBlsSignaturesOnlyWithRecordsThatOthersMayMatch() {
     boolean[] isUnanimous = {false};
     start(
         createOptions(1, 20)
@@ -103,26 +95,27 @@ class BallotLoadTest extends ClusterTest {
                     isUnanimous[0] || Math.floorMod(proposal.id().word0(), 20) != index
                         ? Choice.YES
                         : Choice.NO));
-    int[] shareCount = {0};
+    int[] signatureCount = {0};
     cluster
         .getNetwork()
         .setFilter(
             (_, _, message) -> {
-              if (message instanceof Message.Ballots ballots) {
-                ballots.sets().forEach(shared -> shareCount[0] += shared.shares().size());
+              if (message instanceof Message.Records sent) {
+                sent.records()
+                    .forEach(each -> signatureCount[0] += each.blsSignature().isPresent() ? 1 : 0);
               }
               return true;
             });
     submitLargeBatches(8);
-    shareCount[0] = 0;
+    signatureCount[0] = 0;
     submitLargeBatches(4);
-    assertTrue(shareCount[0] < 10, "shares: " + shareCount[0]);
+    assertTrue(signatureCount[0] < 10, "BLS signatures: " + signatureCount[0]);
 
     isUnanimous[0] = true;
     submitLargeBatches(6);
-    shareCount[0] = 0;
+    signatureCount[0] = 0;
     submitLargeBatches(4);
-    assertTrue(shareCount[0] >= 4 * 19, "shares: " + shareCount[0]);
+    assertTrue(signatureCount[0] >= 4 * 19, "BLS signatures: " + signatureCount[0]);
   }
 
   private void submitLargeBatches(int batchCount) {
@@ -138,48 +131,30 @@ class BallotLoadTest extends ClusterTest {
   }
 
   @Test
-  void aMergedSetWhosePartsAreRecordedIsReplacedAtOnce() {
+  void aNewLeaderGetsAtOnceTheRecordsThatItsPredecessorLacked() {
     start(new ClusterOptions(1, List.of(25, 25, 25, 25)));
-    Schedule schedule = new Schedule(getEpoch());
+    rotateLeaderUntil(leader -> !isNextLeader(leader));
+    SimulatedNode leader = cluster.getLeader();
     SimulatedNode signer =
-        getFollowers().stream()
-            .filter(
-                node ->
-                    LongStream.range(0, 3)
-                        .noneMatch(window -> schedule.getLeader(window) == node.getIndex()))
-            .findFirst()
-            .orElseThrow();
-    Set<BallotSet> lostSets = new LinkedHashSet<>();
+        getFollowers().stream().filter(node -> !isNextLeader(node)).findFirst().orElseThrow();
     cluster
         .getNetwork()
         .setFilter(
-            (sender, _, message) -> {
-              if (sender.equals(signer) && message instanceof Message.Ballots ballots) {
-                ballots.sets().forEach(shared -> lostSets.add(shared.set()));
-                return false;
-              }
-              return !(message instanceof Message.Escalation);
-            });
+            (sender, receiver, message) ->
+                !(message instanceof Message.InputEscalation
+                    || (sender.equals(signer)
+                        && receiver.equals(leader)
+                        && message instanceof Message.Records)));
     for (int count = 0; count < 20; count++) {
       SignedProposal proposal =
           client.createProposal(SimulatedCluster.SUPERMAJORITY_TYPE, "key", "1", LIFETIME);
       signer.execute(replica -> replica.submitProposal(proposal));
       cluster.advanceTime(Duration.ofMillis(30));
     }
-    cluster.advanceTime(Duration.ofMillis(100));
-    List<SharedSet> parts = lostSets.stream().skip(1).map(SharedSet::new).toList();
-    cluster.getLeader().execute(Replica::yieldLeadership);
-    cluster.runUntil(
-        "the sets are merged",
-        TIMEOUT,
-        () -> lostSets.stream().anyMatch(set -> set.getLeafCount() > 12));
+    cluster.advanceTime(Duration.ofMillis(200));
     assertEquals(20, cluster.getInvariants().countOpenProposals());
-
-    cluster.getNetwork().heal();
-    signer
-        .getProcess()
-        .transmit(List.of(cluster.getLeader().getId()), new Message.Ballots(0, false, parts));
-
+    leader.execute(Replica::yieldLeadership);
+    cluster.runUntil("the window ends", TIMEOUT, () -> !cluster.getLeader().equals(leader));
     cluster.runUntil(
         "all proposals are decided",
         Duration.ofMillis(350),
@@ -187,22 +162,20 @@ class BallotLoadTest extends ClusterTest {
   }
 
   @Test
-  void oneSignatureCoversChoicesOnHundredsOfBatches() {
+  void oneSignatureCoversChoicesOnHundredsOfPages() {
     Choice[] choice = {Choice.BLANK};
     start(createOptions(1, 4).setVotePattern((_, _) -> choice[0]));
     submitProposals(300, 40);
     advanceSeconds(1);
-    assertTrue(
-        listBodies(0).stream()
-            .allMatch(body -> body.ballots().isEmpty() && body.ballotSets().isEmpty()));
+    assertEquals(List.of(), listInputs(RangeRecord.class, 0));
     long height = getCommittedHeight();
 
     choice[0] = Choice.YES;
     cluster.getNodes().forEach(SimulatedNode::reevaluateBallots);
     client.waitUntilSettled(Duration.ofSeconds(1));
     advanceSeconds(1);
-    int setCount = listBodies(height).stream().mapToInt(body -> body.ballotSets().size()).sum();
-    assertTrue(setCount <= 3 * 4, "sets: " + setCount);
+    int recordCount = listInputs(RangeRecord.class, height).size();
+    assertTrue(recordCount <= 3 * 4, "records: " + recordCount);
   }
 
   @Test
@@ -257,18 +230,22 @@ class BallotLoadTest extends ClusterTest {
     cluster.runUntil(
         "the backlog is decided", TIMEOUT, () -> cluster.getInvariants().countOpenProposals() == 0);
 
+    assertMaxEntriesPerBlock(maxDecisionCount);
+  }
+
+  private void assertMaxEntriesPerBlock(int maxCount) {
     long ledgerSize = 0;
     for (Block block : cluster.getInvariants().getBlocks()) {
-      long decisionCount = block.header().ledgerSize() - ledgerSize;
-      assertTrue(decisionCount <= maxDecisionCount, "decisions in one block: " + decisionCount);
-      ledgerSize += decisionCount;
+      long entryCount = block.header().ledgerSize() - ledgerSize;
+      assertTrue(entryCount <= maxCount, "entries in one block: " + entryCount);
+      ledgerSize += entryCount;
     }
   }
 
   /** Each has 2,048 changes and 128 KiB. Together they exceed the 12 MiB of a frame. */
   @Test
   void aBacklogOfTheLargestProposalsIsDecidedAcrossABoundary() {
-    start(new ClusterOptions(1, List.of(22, 22, 22, 31)).setRulesVersion(RulesVersion.THIRD));
+    start(new ClusterOptions(1, List.of(22, 22, 22, 31)));
     SimulatedNode absent = cluster.getNode(3);
     absent.crash();
     List<KeyChange> changes =
@@ -297,11 +274,9 @@ class BallotLoadTest extends ClusterTest {
     assertEquals(1, getEntry(proposals.getFirst()).epoch());
   }
 
-  /** With the leaders of version 3, no block follows the last batch until the node returns. */
-  @ParameterizedTest(name = "rulesVersion={0}")
-  @ValueSource(ints = {2, 3})
-  void theRecentPartOfABacklogIsSpreadOverBlocksToo(int rulesVersion) {
-    start(new ClusterOptions(1, List.of(25, 25, 25, 25)).setRulesVersion(rulesVersion));
+  @Test
+  void theRecentPartOfABacklogIsSpreadOverBlocksToo() {
+    start(new ClusterOptions(1, List.of(25, 25, 25, 25)));
     SimulatedNode absent = getFollowers().getFirst();
     SimulatedNode entry = getFollowers().getLast();
     absent.pause();
@@ -318,16 +293,11 @@ class BallotLoadTest extends ClusterTest {
     }
     advanceSeconds(2);
     assertEquals(6_000, cluster.getInvariants().countOpenProposals());
-    long height = getCommittedHeight();
-
     absent.start();
     cluster.runUntil(
         "the backlog is decided", TIMEOUT, () -> cluster.getInvariants().countOpenProposals() == 0);
 
-    for (BlockBody body : listBodies(height)) {
-      int ballotCount = body.ballotSets().stream().mapToInt(BallotSet::countBallots).sum();
-      assertTrue(ballotCount < 2_500, "ballots in one block: " + ballotCount);
-    }
+    assertMaxEntriesPerBlock(2_499);
   }
 
   @Test
@@ -343,41 +313,30 @@ class BallotLoadTest extends ClusterTest {
     submitProposals(100, 40);
     advanceSeconds(1);
     for (SignedProposal proposal : client.getProposals().subList(0, 20)) {
-      OpenPosition open =
-          cluster
-              .getNode(0)
-              .getProcess()
-              .getLedger()
-              .getFinalizedState()
-              .findOpenPosition(proposal.id())
-              .orElseThrow();
-      DeferredChoice choice =
-          new DeferredChoice(
-              proposal.id(),
-              open.openingHash(),
-              open.position(),
-              proposal.proposal().deadlineMs(),
-              Choice.YES);
-      for (SimulatedNode node : cluster.getNodes()) {
-        cluster.getInvariants().onPolicyChoice(node, proposal, Choice.YES);
-        node.execute(replica -> replica.castBallots(List.of(choice)));
-      }
+      cluster.getNodes().forEach(node -> node.castChoice(proposal, Choice.YES));
       assertOutcome(Outcome.PASSED, proposal);
     }
     assertEquals(100, askedIds.size());
   }
 
   @Test
-  void aSignerThatFloodsTheLeaderDisplacesOnlyItsOwnSets() {
+  void aSignerThatFloodsTheLeaderDisplacesOnlyItsOwnRecords() {
     start(createOptions(1, 4).setBehavior(0, SCRIPTED));
     rotateLeaderUntil(SimulatedNode::isHonest);
     Adversary adversary = new Adversary(cluster.getNode(0).getProcess());
-    ChoiceVector choices = ChoiceVector.create(Limits.MAX_BATCH_SIZE, _ -> Choice.YES);
+    RecordForger forger = getForger(0);
+    RangeChoices choices =
+        RangeChoices.of(
+            Maps.toMap(
+                LongStream.range(0, Limits.MAX_BATCH_SIZE).boxed().toList(),
+                number -> number % 3 == 0 ? Choice.NO : Choice.YES));
     long initialByteCount =
         RetainedMemory.measure(cluster.getLeader().getProcess().getReplica()).byteCount();
     for (int count = 0; count < 5_000; count++) {
       adversary.sendToLeader(
-          adversary.signSheet(getEpoch().id(), new Sheet(adversary.drawDigest(), choices)));
+          forger.createMessage(
+              forger.signRecord(
+                  new Anchor(getCommittedHeight() + 1, adversary.drawDigest()), choices)));
     }
     assertEquals(Outcome.PASSED, client.waitForOutcome(submitProposal(), Duration.ofSeconds(1)));
 

@@ -7,9 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import coop.cirrane.consensus.protocol.Message;
-import coop.cirrane.core.ballot.BallotSet;
+import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import coop.cirrane.simulation.scenario.Configs;
 import java.time.Duration;
@@ -21,7 +22,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * How the sets of 60 light nodes reach the leader. Each zone's relays carry a third of the weight.
+ * How the records of 60 light nodes reach the leader. Each zone's relays carry a third of the
+ * weight.
  */
 class BallotRouteTest extends ClusterTest {
   private final Set<SimulatedNode> relays = new HashSet<>();
@@ -33,7 +35,7 @@ class BallotRouteTest extends ClusterTest {
         .getNetwork()
         .setFilter(
             (_, receiver, message) -> {
-              if (message instanceof Message.Ballots ballots && ballots.isForRelay()) {
+              if (message instanceof Message.Records sent && sent.isForRelay()) {
                 relays.add(receiver);
               }
               return true;
@@ -44,8 +46,8 @@ class BallotRouteTest extends ClusterTest {
   }
 
   /**
-   * Returns whether a node that is no relay sent a set directly, while {@code silentRelays} dropped
-   * theirs.
+   * Returns whether a node that is no relay sent a record directly, while {@code silentRelays}
+   * dropped theirs.
    */
   private boolean passWithout(Set<SimulatedNode> silentRelays) {
     boolean[] wasResent = {false};
@@ -53,11 +55,11 @@ class BallotRouteTest extends ClusterTest {
         .getNetwork()
         .setFilter(
             (sender, receiver, message) -> {
-              if (!(message instanceof Message.Ballots ballots)) {
+              if (!(message instanceof Message.Records sent)) {
                 return true;
               }
-              wasResent[0] |= !ballots.isForRelay() && !relays.contains(sender);
-              return !ballots.isForRelay() || !silentRelays.contains(receiver);
+              wasResent[0] |= !sent.isForRelay() && !relays.contains(sender);
+              return !sent.isForRelay() || !silentRelays.contains(receiver);
             });
     SignedProposal proposal = submitProposal();
     assertEquals(Outcome.PASSED, client.waitForOutcome(proposal, Duration.ofMillis(1_200)));
@@ -77,12 +79,13 @@ class BallotRouteTest extends ClusterTest {
   }
 
   @Test
-  void aNewLeaderGetsEachNodesBacklogInOneSet() {
+  void aNewLeaderRecordsTheBacklogOfAllNodesInFewRecords() {
     cluster
         .getNetwork()
         .setFilter(
             (_, _, message) ->
-                !(message instanceof Message.Ballots || message instanceof Message.Escalation));
+                !(message instanceof Message.Records
+                    || message instanceof Message.InputEscalation));
     for (int count = 0; count < 10; count++) {
       submitProposal();
       cluster.advanceTime(Duration.ofMillis(60));
@@ -92,50 +95,44 @@ class BallotRouteTest extends ClusterTest {
     cluster.getNetwork().heal();
     client.waitUntilSettled(TIMEOUT);
 
-    List<BallotSet> sets =
-        cluster.getInvariants().getBlocks().stream()
-            .skip(height)
-            .flatMap(block -> block.getBody().ballotSets().stream())
-            .toList();
-    assertTrue(
-        sets.stream().filter(set -> set.getLeafCount() > 8).count() > 40,
-        "recorded sets: " + sets.size());
+    int recordCount = listInputs(RangeRecord.class, height).size();
+    assertTrue(recordCount <= 60, "records: " + recordCount);
   }
 
   @Test
-  void aLeaderGetsEachSetOnce() {
-    List<BallotSet> receivedSets = new ArrayList<>();
+  void aLeaderGetsEachRecordOnce() {
+    List<SubmittedRecord> receivedRecords = new ArrayList<>();
     cluster
         .getNetwork()
         .setFilter(
             (_, _, message) -> {
-              if (message instanceof Message.Ballots ballots && !ballots.isForRelay()) {
-                ballots.sets().forEach(shared -> receivedSets.add(shared.set()));
+              if (message instanceof Message.Records sent && !sent.isForRelay()) {
+                receivedRecords.addAll(sent.records());
               }
               return true;
             });
     assertProposalPasses();
     advanceSeconds(3);
 
-    assertEquals(59, receivedSets.size());
-    assertEquals(59, Set.copyOf(receivedSets).size());
+    assertEquals(59, receivedRecords.size());
+    assertEquals(59, Set.copyOf(receivedRecords).size());
   }
 
   @Test
-  void aReportThatOvertakesItsSetCausesNoSecondCopy() {
+  void aReportThatOvertakesItsRecordCausesNoSecondCopy() {
     Multiset<Message> copies = HashMultiset.create();
     List<Runnable> deliveries = new ArrayList<>();
-    List<BallotSet> receivedSets = new ArrayList<>();
+    List<SubmittedRecord> receivedRecords = new ArrayList<>();
     cluster
         .getNetwork()
         .setFilter(
             (sender, receiver, message) -> {
-              if (!(message instanceof Message.Ballots ballots)
-                  || (relays.contains(sender) && ballots.isForRelay())) {
+              if (!(message instanceof Message.Records sent)
+                  || (relays.contains(sender) && sent.isForRelay())) {
                 return true;
               }
-              if (!ballots.isForRelay()) {
-                ballots.sets().forEach(shared -> receivedSets.add(shared.set()));
+              if (!sent.isForRelay()) {
+                receivedRecords.addAll(sent.records());
                 return true;
               }
               // A node sends to its first relay, then to the backup, and here once more.
@@ -155,33 +152,11 @@ class BallotRouteTest extends ClusterTest {
     }
 
     assertOutcome(Outcome.PASSED, proposal);
-    assertEquals(59, receivedSets.size());
+    assertEquals(59, receivedRecords.size());
   }
 
   @Test
-  void holdersForwardEachSetAsEvidenceOnceWhileAllBallotsAreLate() {
-    Multiset<List<Object>> forwardedSets = HashMultiset.create();
-    cluster
-        .getNetwork()
-        .setFilter(
-            (sender, receiver, message) -> {
-              if (message instanceof Message.Claims claims) {
-                claims.sets().forEach(set -> forwardedSets.add(List.of(sender, receiver, set)));
-              }
-              return !(message instanceof Message.Escalation)
-                  && !(message instanceof Message.Ballots ballots && !ballots.isForRelay());
-            });
-    SignedProposal proposal = submitProposal();
-    advanceSeconds(5);
-    assertFalse(forwardedSets.isEmpty());
-    assertEquals(forwardedSets.elementSet().size(), forwardedSets.size());
-
-    cluster.getNetwork().heal();
-    assertOutcome(Outcome.PASSED, proposal);
-  }
-
-  @Test
-  void setsGoDirectlyIfBothRelaysAreSilent() {
+  void recordsGoDirectlyIfBothRelaysAreSilent() {
     assertTrue(passWithout(relays));
   }
 }

@@ -54,7 +54,7 @@ class ByteBudgetTest extends ClusterTest {
 
     long openedCount =
         cluster.getInvariants().getBlocks().stream()
-            .flatMap(block -> block.getBody().proposals().stream())
+            .flatMap(block -> block.listProposals().stream())
             .filter(signed -> signed.byteCount() > Limits.MAX_VALUE_BYTES)
             .count();
     assertEquals(62, openedCount);

@@ -3,14 +3,13 @@ package coop.cirrane.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import coop.cirrane.consensus.protocol.Message;
-import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.ballot.Choice;
-import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.epoch.ProposalType;
-import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.range.VoterAttestation;
+import coop.cirrane.simulation.cluster.ClusterOptions;
+import coop.cirrane.simulation.cluster.Messages;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,24 +19,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** The base of the scenarios for a node's own ballots under rules version 4. */
+/** The base of the scenarios for a node's own ballots . */
 abstract class CastingClusterTest extends ClusterTest {
   /** The answers of the policies, by node index. The default is yes, as on all governance. */
   final Map<Integer, Choice> choicesByNode = new HashMap<>();
 
   void startCluster(int nodeCount) {
-    startCluster(nodeCount, RulesVersion.FOURTH);
+
+    start(createChoiceOptions(nodeCount));
   }
 
-  void startCluster(int nodeCount, int rulesVersion) {
-    start(
-        createOptions(1, nodeCount)
-            .setRulesVersion(rulesVersion)
-            .setVotePattern(
-                (index, signed) ->
-                    signed.proposal().changes().getFirst().type().equals(ProposalType.DISPATCH_RULE)
-                        ? choicesByNode.getOrDefault(index, Choice.YES)
-                        : Choice.YES));
+  ClusterOptions createChoiceOptions(int nodeCount) {
+    return createOptions(1, nodeCount)
+        .setVotePattern(
+            (index, signed) ->
+                signed.proposal().changes().getFirst().type().equals(ProposalType.DISPATCH_RULE)
+                    ? choicesByNode.getOrDefault(index, Choice.YES)
+                    : Choice.YES);
   }
 
   void setChoice(Choice choice, int... nodeIndexes) {
@@ -90,25 +88,14 @@ abstract class CastingClusterTest extends ClusterTest {
   }
 
   static boolean carriesRecord(Message message, int voterNumber) {
-    Stream<RangeRecord> records =
-        switch (message) {
-          case Message.Records sent -> sent.records().stream().map(SubmittedRecord::record);
-          case Message.InputEscalation escalation -> escalation.input().records().stream();
-          default -> Stream.empty();
-        };
-    return records.anyMatch(
-        record ->
-            record.attestation() instanceof VoterAttestation.Single single
-                && single.voterNumber() == voterNumber);
+    return Messages.listRecords(message).stream()
+        .anyMatch(
+            record ->
+                record.attestation() instanceof VoterAttestation.Single single
+                    && single.voterNumber() == voterNumber);
   }
 
   Stream<RangeRecord> streamRecords() {
-    return cluster.getInvariants().getBlocks().stream()
-        .flatMap(block -> block.getParts().stream())
-        .flatMap(
-            part ->
-                part instanceof BodyPart.Records records
-                    ? records.inputs().stream()
-                    : Stream.empty());
+    return listInputs(RangeRecord.class, 0).stream();
   }
 }

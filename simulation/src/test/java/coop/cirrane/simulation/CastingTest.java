@@ -10,16 +10,13 @@ import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
-import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.range.VoterAttestation;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -84,26 +81,17 @@ class CastingTest extends CastingClusterTest {
 
   @Test
   void separateLateVotesAreRecordedAfterABoundary() {
-    start(
-        createOptions(1, 7)
-            .setRulesVersion(RulesVersion.FOURTH)
-            .setVotePattern((index, _) -> index == 6 ? Choice.BLANK : Choice.YES));
+    start(createOptions(1, 7).setVotePattern((index, _) -> index == 6 ? Choice.BLANK : Choice.YES));
+
     SimulatedNode node = cluster.getNode(6);
     List<SignedProposal> proposals = openPages(1, 24, Duration.ofSeconds(55));
     advanceSeconds(11);
     endEpoch();
     for (SignedProposal proposal : proposals) {
       advanceSeconds(1);
-      castChoice(node, proposal, Choice.NO);
+      node.castChoice(proposal, Choice.NO);
     }
     assertRecorded(Choice.NO, node, proposals);
-  }
-
-  private void castChoice(SimulatedNode node, SignedProposal proposal, Choice choice) {
-    long number = getDecision(proposal).count().orElseThrow().proposalNumber();
-    cluster.getInvariants().onPolicyChoice(node, proposal, choice);
-    node.execute(
-        replica -> assertTrue(replica.castChoices(RangeChoices.of(Map.of(number, choice)))));
   }
 
   @ParameterizedTest
@@ -144,7 +132,7 @@ class CastingTest extends CastingClusterTest {
       node.getProcess()
           .transmit(peerIds, new Message.Records(0, false, List.of(new SubmittedRecord(late))));
       node.getProcess().transmit(peerIds, new Message.InputEscalation(0, Inputs.ofRecord(late)));
-      castChoice(node, proposals.getFirst(), Choice.YES);
+      node.castChoice(proposals.getFirst(), Choice.YES);
       advanceSeconds(1);
     }
     assertEquals(writeCount, cluster.countDiskWrites());
@@ -199,10 +187,10 @@ class CastingTest extends CastingClusterTest {
     List<SignedProposal> expired = openPages(1, 40, Duration.ofSeconds(4));
     advanceSeconds(5);
     for (SignedProposal proposal : expired) {
-      castChoice(node, proposal, Choice.NO);
+      node.castChoice(proposal, Choice.NO);
       cluster.advanceTime(Duration.ofMillis(200));
     }
-    castChoice(node, lasting.getFirst(), Choice.NO);
+    node.castChoice(lasting.getFirst(), Choice.NO);
     assertRecorded(Choice.NO, node, lasting);
   }
 
@@ -241,7 +229,7 @@ class CastingTest extends CastingClusterTest {
       proposals = openPages(40, 1, lifetime);
     } else {
       for (SignedProposal proposal : proposals) {
-        castChoice(node, proposal, Choice.YES);
+        node.castChoice(proposal, Choice.YES);
         cluster.advanceTime(Duration.ofMillis(200));
       }
     }

@@ -6,17 +6,27 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Schedule;
+import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.consensus.read.BarrierResult;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.block.Block;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.EpochId;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.crypto.BlsSignature;
+import coop.cirrane.ledger.TestNetwork;
+import coop.cirrane.ledger.engine.EngineState;
+import coop.cirrane.ledger.page.PageView;
+import coop.cirrane.simulation.byzantine.Adversary;
+import coop.cirrane.simulation.byzantine.RecordForger;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.ClusterOptions;
 import coop.cirrane.simulation.cluster.Messages;
@@ -26,7 +36,9 @@ import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /** The base of the scripted scenarios. The invariants are checked throughout each of them. */
@@ -49,12 +61,18 @@ abstract class ClusterTest {
    * events.
    */
   void start(ClusterOptions options) {
-    cluster =
-        (Boolean.getBoolean("cirrane.trace") ? options.setTraceSink(System.out::println) : options)
-            .start();
-    client = new SimulatedClient(cluster);
+    create(options);
+    List.copyOf(cluster.getNodes()).forEach(SimulatedNode::start);
     cluster.runUntilReady(TIMEOUT);
     cluster.runUntilQuiescent(Duration.ofSeconds(1), TIMEOUT);
+  }
+
+  /** Like {@link #start}, but leaves the nodes stopped. */
+  void create(ClusterOptions options) {
+    cluster =
+        (Boolean.getBoolean("cirrane.trace") ? options.setTraceSink(System.out::println) : options)
+            .create();
+    client = new SimulatedClient(cluster);
   }
 
   void advanceSeconds(int seconds) {
@@ -87,6 +105,41 @@ abstract class ClusterTest {
 
   long getCommittedHeight() {
     return cluster.getInvariants().getBlocks().size();
+  }
+
+  /** Returns the inputs of one type in the committed blocks above {@code fromHeight}. */
+  <T> List<T> listInputs(Class<T> type, long fromHeight) {
+    return cluster.getInvariants().getBlocks().stream()
+        .skip(fromHeight)
+        .filter(Block::hasParts)
+        .flatMap(block -> block.getParts().stream())
+        .flatMap(part -> part.inputs().stream())
+        .filter(type::isInstance)
+        .map(type::cast)
+        .toList();
+  }
+
+  /** Returns the page of an opened proposal, in the final state of {@code node}. */
+  PageView getPage(SimulatedNode node, SignedProposal proposal) {
+    EngineState state = (EngineState) node.getProcess().getLedger().getFinalizedState();
+    return state.findPage(cluster.getInvariants().getProposalNumber(proposal.id())).orElseThrow();
+  }
+
+  /** Returns what a faulty node can sign on its final state. */
+  RecordForger getForger(int nodeIndex) {
+    return RecordForger.find(new Adversary(cluster.getNode(nodeIndex).getProcess())).orElseThrow();
+  }
+
+  /** Signs one of y, n, a, or - for blank per position of the proposal's page, past the signer. */
+  SubmittedRecord forgeRecord(int nodeIndex, SignedProposal proposal, String choices) {
+    PageView page = getPage(cluster.getNode(nodeIndex), proposal);
+    Map<Long, Choice> choicesByNumber = new HashMap<>();
+    ChoiceVector parsed = TestNetwork.parseChoices(choices);
+    for (int position = 0; position < parsed.size(); position++) {
+      choicesByNumber.put(page.layout().firstNumber() + position, parsed.get(position));
+    }
+    RecordForger forger = getForger(nodeIndex);
+    return forger.signRecord(forger.findAnchor(page), RangeChoices.of(choicesByNumber));
   }
 
   void runUntilEpoch(long epochNumber) {

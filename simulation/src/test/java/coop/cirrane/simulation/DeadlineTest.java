@@ -9,11 +9,13 @@ import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.simulation.byzantine.AdaptiveLeader;
 import coop.cirrane.simulation.cluster.ClusterOptions;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,14 +37,9 @@ class DeadlineTest extends ClusterTest {
 
     assertOutcome(Outcome.EXPIRED, proposal);
     advanceSeconds(5);
-    assertTrue(
-        cluster.getInvariants().getBlocks().stream()
-            .allMatch(
-                block ->
-                    block.getBody().ballots().isEmpty() && block.getBody().ballotSets().isEmpty()));
+    assertEquals(List.of(), listInputs(RangeRecord.class, 0));
   }
 
-  /** The boundary voids two early ballots, and may void the deciding one too. */
   @ParameterizedTest(name = "changeOffsetMs={0}")
   @ValueSource(ints = {-1_000, -500, -400, -300, -200, -100, 0, 100, 1_000, 4_500})
   void aBallotWithTheMarginDecidesWheneverTheEpochEnds(int changeOffsetMs) {

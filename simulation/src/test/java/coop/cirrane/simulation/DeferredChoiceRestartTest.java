@@ -1,6 +1,5 @@
 package coop.cirrane.simulation;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -50,7 +49,7 @@ class DeferredChoiceRestartTest extends ClusterTest {
     advanceSeconds(1);
   }
 
-  private void closeBatches() {
+  private void waitUntilCold() {
     advanceSeconds(11);
     endEpoch();
   }
@@ -91,23 +90,25 @@ class DeferredChoiceRestartTest extends ClusterTest {
   }
 
   @Test
-  void aClosedBatchThatWasFirstDeferredInALaterEpochReachesThePolicy() {
-    var _ = deferInLaterEpoch(false);
-    closeBatches();
+  void aColdPageThatWasFirstDeferredInALaterEpochReachesThePolicy() {
+    SignedProposal proposal = deferInLaterEpoch(false);
+    waitUntilCold();
+    choice = Choice.NO;
     startNode();
-    assertEquals(1, node.getProcess().getMissedProposalCount());
+    assertTrue(isRecorded(proposal));
   }
 
   @Test
-  void aClosedBatchThatWasDeferredJustBeforeACrashReachesThePolicy() {
+  void aColdPageThatWasDeferredJustBeforeACrashReachesThePolicy() {
     long height = node.getHeadHeight();
     SignedProposal proposal = submitProposal();
     cluster.runUntil("the opening block is final", TIMEOUT, () -> node.getHeadHeight() > height);
     node.crash();
     assertOutcome(Outcome.PASSED, proposal);
-    closeBatches();
+    waitUntilCold();
+    choice = Choice.NO;
     startNode();
-    assertEquals(1, node.getProcess().getMissedProposalCount());
+    assertTrue(isRecorded(proposal));
   }
 
   @Test
@@ -122,15 +123,15 @@ class DeferredChoiceRestartTest extends ClusterTest {
         .setFilter(
             (sender, _, message) ->
                 !sender.equals(node)
-                    || !(message instanceof Message.Ballots
-                        || message instanceof Message.Escalation));
+                    || !(message instanceof Message.Records
+                        || message instanceof Message.InputEscalation));
     choice = Choice.YES;
     node.reevaluateBallots();
     advanceSeconds(1);
     node.crash();
     node.restoreLedger(image);
     cluster.getNetwork().heal();
-    closeBatches();
+    waitUntilCold();
     assertFalse(isRecorded(proposal));
     startNode();
     assertTrue(isRecorded(proposal));

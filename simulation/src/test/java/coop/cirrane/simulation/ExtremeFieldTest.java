@@ -1,36 +1,32 @@
 package coop.cirrane.simulation;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.collect.Maps;
+import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
-import coop.cirrane.consensus.protocol.SharedSet;
+import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.Limits;
-import coop.cirrane.core.ballot.BallotLeaf;
-import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.Choice;
-import coop.cirrane.core.ballot.ChoiceVector;
-import coop.cirrane.core.ballot.Sheet;
-import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.block.Block;
-import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
-import coop.cirrane.core.block.Rejoin;
+import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.range.Anchor;
+import coop.cirrane.core.range.RangeChoices;
+import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import coop.cirrane.simulation.invariant.MemoryInvariant;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,21 +43,17 @@ class ExtremeFieldTest extends ClusterTest {
     adversary = new Adversary(cluster.getNode(0).getProcess());
   }
 
-  /** Returns a set that node 0 signed, with one ballot at {@code position} of unknown batches. */
-  private BallotSet signSet(int signerIndex, int leafCount, int position) {
-    SparseChoices choices =
-        SparseChoices.of(
-            ChoiceVector.create(
-                position + 1, index -> index == position ? Choice.YES : Choice.BLANK));
-    List<BallotLeaf> leaves =
-        Stream.generate(adversary::drawDigest)
-            .limit(leafCount)
-            .sorted()
-            .map(hash -> new BallotLeaf(hash, choices))
-            .toList();
-    byte[] signedBytes = BallotSet.toSignedBytes(getEpoch().id(), leaves);
-    return new BallotSet(
-        signerIndex, leaves, adversary.process().getKeys().ed25519().sign(signedBytes));
+  /** Returns a record that node 0 signed, with ballots {@code stride} numbers apart. */
+  private RangeRecord signRecord(int voterNumber, int ballotCount, int stride) {
+    RangeChoices choices =
+        RangeChoices.of(
+            Maps.toMap(
+                LongStream.range(0, ballotCount).map(index -> index * stride).boxed().toList(),
+                _ -> Choice.YES));
+    Anchor anchor = new Anchor(getCommittedHeight() + 1, adversary.drawDigest());
+    return getForger(0)
+        .signRecord(anchor, choices, voterNumber, adversary.process().getKeys())
+        .record();
   }
 
   /** The receiver decodes its own copy, as on a real network. */
@@ -71,31 +63,11 @@ class ExtremeFieldTest extends ClusterTest {
         .transmit(List.of(receiver.getId()), ByteReader.decode(message.encode(), Message::read));
   }
 
-  private void sendSet(SimulatedNode receiver, BallotSet set) {
-    sendTo(receiver, new Message.Claims(0, List.of(), List.of(set)));
-  }
-
-  private static Message createBallots(BallotSet set) {
-    return new Message.Ballots(0, true, List.of(new SharedSet(set, List.of())));
-  }
-
-  private Message signBallot(Adversary signer, Digest openingHash, Choice choice) {
-    return signer.signSheet(
-        getEpoch().id(), new Sheet(openingHash, ChoiceVector.create(1, _ -> choice)));
-  }
-
-  /** Returns the followers that are not among the nodes to which holders forward sets. */
-  private List<SimulatedNode> listOrdinaryHolders() {
-    List<String> aggregatorIds = IntStream.range(0, 12).mapToObj(adversary::getLeaderId).toList();
-    return getFollowers().stream().filter(node -> !aggregatorIds.contains(node.getId())).toList();
-  }
-
-  /** Holders forward a set after 3 s. */
-  private void waitUntilProved() {
-    cluster.runUntil(
-        "the offense is proved",
-        Duration.ofSeconds(5),
-        () -> !cluster.getInvariants().getOffenses().isEmpty());
+  /** Sends it on each path that a record can take. */
+  private void sendRecord(SimulatedNode receiver, RangeRecord record) {
+    sendTo(receiver, new Message.Records(0, false, List.of(new SubmittedRecord(record))));
+    sendTo(receiver, new Message.Records(0, true, List.of(new SubmittedRecord(record))));
+    sendTo(receiver, new Message.InputEscalation(0, Inputs.ofRecord(record)));
   }
 
   private void assertGrowthAtMost(long maxByteCount, SimulatedNode node, Runnable sendMessages) {
@@ -107,7 +79,7 @@ class ExtremeFieldTest extends ClusterTest {
   }
 
   /** Returns a child of the finalized block, whose hashes match no execution. */
-  private Message signBlock(BlockBody body, long timestampMs) {
+  private Message signBlock(List<BodyPart> body, long timestampMs) {
     LedgerState parent = adversary.process().getLedger().getFinalizedState();
     Digest zero = Digest.ZERO;
     Block block =
@@ -130,12 +102,13 @@ class ExtremeFieldTest extends ClusterTest {
                     zero,
                     zero,
                     zero,
-                    zero));
+                    zero,
+                    adversary.createExtension()));
     return adversary.signBlock(block, List.of());
   }
 
   @Test
-  void forgedSetsExceedNoSignersBudget() {
+  void forgedRecordsExceedNoSignersBudget() {
     startCluster(16);
     SimulatedNode holder = cluster.getNode(1);
     assertGrowthAtMost(
@@ -143,8 +116,8 @@ class ExtremeFieldTest extends ClusterTest {
         holder,
         () ->
             IntStream.range(1, 16)
-                .mapToObj(index -> signSet(index, BallotSet.MAX_LEAF_COUNT, 0))
-                .forEach(set -> sendSet(holder, set)));
+                .mapToObj(index -> signRecord(index, 600, 64))
+                .forEach(record -> sendRecord(holder, record)));
   }
 
   @ParameterizedTest(name = "isEpochClosed={0}")
@@ -163,83 +136,16 @@ class ExtremeFieldTest extends ClusterTest {
         holder,
         () -> {
           for (int count = 0; count < 100 * (nodeCount - 1); count++) {
-            BallotSet set = signSet(1 + count % (nodeCount - 1), 1, 0);
-            if (isEpochClosed) {
-              sendTo(holder, createBallots(set));
-            } else {
-              sendSet(holder, set);
-            }
+            sendRecord(holder, signRecord(1 + count % (nodeCount - 1), 1, 1));
           }
         });
   }
 
   @Test
-  void theMemoryOfAHeldSetDoesNotGrowWithItsPositions() {
+  void theMemoryOfAHeldRecordDoesNotGrowWithItsSpan() {
     startCluster(4);
     SimulatedNode holder = cluster.getNode(1);
-    assertGrowthAtMost(
-        200 << 10,
-        holder,
-        () -> sendSet(holder, signSet(0, BallotSet.MAX_LEAF_COUNT, Limits.MAX_BATCH_SIZE - 1)));
-  }
-
-  /** Sets of 200 leaves fit into a budget, so a holder does not verify them on arrival. */
-  @ParameterizedTest(name = "leafCount={0}")
-  @ValueSource(ints = {200, BallotSet.MAX_LEAF_COUNT})
-  void setsInTheNamesOfOtherNodesDoNotHideASplitOffense(int leafCount) {
-    int nodeCount = 70;
-    startCluster(nodeCount);
-    Digest openingHash = adversary.drawDigest();
-    List<SimulatedNode> holders = listOrdinaryHolders();
-    Set<Integer> forwardedSigners = new HashSet<>();
-    cluster
-        .getNetwork()
-        .setFilter(
-            (_, _, message) -> {
-              if (message instanceof Message.Claims claims) {
-                claims.sets().forEach(set -> forwardedSigners.add(set.signerIndex()));
-              }
-              return true;
-            });
-    for (int index = 0; index < 2; index++) {
-      SimulatedNode holder = holders.get(index);
-      for (int signerIndex = 1; signerIndex < nodeCount; signerIndex++) {
-        // Later sets displace the first from the recent sets, into the held ones.
-        for (int count = 0; count <= BallotSet.MAX_LEAF_COUNT / leafCount; count++) {
-          BallotSet set = signSet(signerIndex, leafCount, Limits.MAX_BATCH_SIZE - 1);
-          sendTo(holder, createBallots(set));
-        }
-      }
-    }
-    cluster.advanceTime(Duration.ofMillis(1));
-    for (int index = 0; index < 2; index++) {
-      sendTo(
-          holders.get(index),
-          signBallot(adversary, openingHash, index == 0 ? Choice.YES : Choice.NO));
-    }
-    waitUntilProved();
-    assertEquals(Set.of(0), forwardedSigners);
-  }
-
-  @Test
-  void aForgingSenderCannotTakeBackASetThatAnotherNodeSentToo() {
-    start(
-        createOptions(1, 40)
-            .setBehavior(0, SCRIPTED)
-            .setBehavior(1, SCRIPTED)
-            .setVotePattern((index, _) -> index <= 1 ? Choice.BLANK : Choice.YES));
-    adversary = new Adversary(cluster.getNode(0).getProcess());
-    Adversary offender = new Adversary(cluster.getNode(1).getProcess());
-    Digest openingHash = adversary.drawDigest();
-    for (int index = 0; index < 2; index++) {
-      SimulatedNode holder = listOrdinaryHolders().get(index);
-      sendTo(holder, createBallots(signSet(2, 1, 0)));
-      Message ballot = signBallot(offender, openingHash, index == 0 ? Choice.YES : Choice.NO);
-      sendTo(holder, ballot);
-      cluster.advanceTime(Duration.ofMillis(200));
-      offender.process().transmit(List.of(holder.getId()), ballot);
-    }
-    waitUntilProved();
+    assertGrowthAtMost(200 << 10, holder, () -> sendRecord(holder, signRecord(0, 600, 1 << 22)));
   }
 
   @Test
@@ -247,11 +153,10 @@ class ExtremeFieldTest extends ClusterTest {
     startCluster(4);
     rotateLeaderUntil(leader -> !leader.isHonest());
     SimulatedNode receiver = cluster.getNode(1);
-    BlockBody body =
-        BlockBody.ofBallotSets(
-            Collections.nCopies(1_000, signSet(0, BallotSet.MAX_LEAF_COUNT, 0)), List.of());
+    List<BodyPart> body =
+        List.of(new BodyPart.Records(Collections.nCopies(300, signRecord(0, 600, 64))));
     assertGrowthAtMost(
-        2L * body.encode().length,
+        2L * body.getFirst().encode().length,
         receiver,
         () -> sendTo(receiver, signBlock(body, cluster.getWallTimeMs())));
   }
@@ -263,24 +168,17 @@ class ExtremeFieldTest extends ClusterTest {
     rotateLeaderUntil(SimulatedNode::isHonest);
     assertProposalPasses();
     rotateLeaderUntil(leader -> !leader.isHonest());
-    Digest nonce = Rejoin.EPOCH_REQUEST_NONCE;
-    Rejoin rejoin =
-        new Rejoin(
-            0,
-            nonce,
-            adversary
-                .process()
-                .getKeys()
-                .ed25519()
-                .sign(Rejoin.toSignedBytes(getEpoch().id(), nonce)));
+
     SignedProposal proposal =
         client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME);
-    List<BlockBody> bodies =
+    List<List<BodyPart>> bodies =
         List.of(
-            BlockBody.EMPTY,
-            BlockBody.ofProposals(List.of(proposal)),
-            BlockBody.ofBallotSets(List.of(signSet(0, 1, 0)), List.of()),
-            BlockBody.ofOtherInputs(List.of(), List.of(), List.of(rejoin)));
+            List.of(),
+            List.of(new BodyPart.Proposals(List.of(proposal))),
+            List.of(
+                new BodyPart.Records(
+                    List.of(forgeRecord(0, client.getProposals().getFirst(), "y").record()))),
+            List.of(new BodyPart.Fences(List.of(getForger(0).signFence()))));
     // One block per receiver, since a node takes only the first of a view.
     for (int index = 0; index < bodies.size(); index++) {
       sendTo(cluster.getNode(1 + index), signBlock(bodies.get(index), timestampMs));

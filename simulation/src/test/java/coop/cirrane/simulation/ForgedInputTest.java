@@ -32,8 +32,8 @@ class ForgedInputTest extends ClusterTest {
             boolean isForged =
                 isArmed[0]
                     && (forgesProposals
-                        ? message instanceof Message.Submission
-                        : message instanceof Message.Ballots);
+                        ? message instanceof Message.InputSubmission
+                        : message instanceof Message.Records);
             (isForged ? new InvalidSigner() : HONEST).send(process, peerIds, message);
           }
         };

@@ -5,29 +5,25 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Lists;
 import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
-import coop.cirrane.consensus.protocol.Message.Submission;
-import coop.cirrane.core.ballot.BallotSet;
+import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.ballot.Choice;
-import coop.cirrane.core.ballot.ChoiceVector;
-import coop.cirrane.core.ballot.Sheet;
-import coop.cirrane.core.block.BlockBody;
-import coop.cirrane.core.block.Rejoin;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.range.Fence;
 import coop.cirrane.core.vote.VoteKind;
-import coop.cirrane.ledger.LedgerState;
-import coop.cirrane.simulation.byzantine.Adversary;
+import coop.cirrane.simulation.byzantine.RecordForger;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IdleTest extends ClusterTest {
   @Test
@@ -45,30 +41,27 @@ class IdleTest extends ClusterTest {
     assertEquals(writeCount, cluster.countDiskWrites());
   }
 
-  @Test
-  void anEscalatedSetThatNoLeaderWouldRecordEndsNoWindow() {
-    start(createOptions(1, 7).setBehavior(0, SCRIPTED).setVotePattern((_, _) -> Choice.BLANK));
+  @ParameterizedTest
+  @ValueSource(strings = {"unknown anchor", "unopened number", "repeated"})
+  void anEscalatedRecordThatNoLeaderWouldRecordEndsNoWindow(String defect) {
+    start(
+        createOptions(1, 7)
+            .setBehavior(0, SCRIPTED)
+            .setVotePattern(
+                (index, _) -> index == 0 && defect.equals("repeated") ? Choice.YES : Choice.BLANK));
     SignedProposal proposal = submitProposal();
     advanceSeconds(10);
-    Adversary adversary = new Adversary(cluster.getNode(0).getProcess());
-    LedgerState state = adversary.process().getLedger().getFinalizedState();
-    List<Sheet> paddedSheets =
-        Stream.concat(
-                Stream.of(state.findOpenPosition(proposal.id()).orElseThrow().openingHash()),
-                Stream.generate(adversary::drawDigest).limit(30))
-            .map(hash -> new Sheet(hash, ChoiceVector.create(1, _ -> Choice.YES)))
-            .toList();
-    BallotSet set =
-        Adversary.signSheets(getEpoch().id(), 0, cluster.getNode(0).getKeys(), paddedSheets).set();
+    RecordForger forger = getForger(0);
+    SubmittedRecord record =
+        defect.equals("unknown anchor")
+            ? forger.signUnknownRecord(0)
+            : forgeRecord(0, proposal, defect.equals("repeated") ? "y" : "yy");
     long view = cluster.getNewestStatus().view();
-
-    adversary
-        .process()
-        .transmit(
-            adversary.getPeerIds(),
-            new Message.Escalation(0, BlockBody.ofBallotSets(List.of(set), List.of())));
+    cluster
+        .getNode(0)
+        .getProcess()
+        .transmit(forger.adversary().getPeerIds(), forger.createEscalation(record));
     advanceSeconds(10);
-
     assertEquals(view, cluster.getNewestStatus().view());
   }
 
@@ -148,21 +141,15 @@ class IdleTest extends ClusterTest {
   }
 
   @Test
-  void aRejoinRecordThatArrivesAfterItsCommitDoesNotKeepTheClusterBusy() {
+  void aFenceThatArrivesAfterItsCommitDoesNotKeepTheClusterBusy() {
     start(createOptions(1, 7));
     for (SimulatedNode node : cluster.getNodes()) {
       node.crash();
       node.start();
       cluster.runUntilReady(TIMEOUT);
     }
-    Rejoin rejoin =
-        cluster.getInvariants().getBlocks().stream()
-            .flatMap(block -> block.getBody().rejoins().stream())
-            .findFirst()
-            .orElseThrow();
     Message message =
-        new Submission(
-            0, new BlockBody(0, List.of(), List.of(), List.of(), List.of(), List.of(rejoin)));
+        new Message.InputSubmission(0, Inputs.ofFence(listInputs(Fence.class, 0).getLast()));
     cluster
         .getNode(0)
         .getProcess()

@@ -8,9 +8,7 @@ import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.BlockProposal;
 import coop.cirrane.consensus.protocol.Message.Certificates;
 import coop.cirrane.consensus.protocol.Message.Vote;
-import coop.cirrane.consensus.protocol.SharedSet;
-import coop.cirrane.core.ballot.BallotLeaf;
-import coop.cirrane.core.ballot.BallotSet;
+import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.codec.Digest;
@@ -18,6 +16,7 @@ import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.EpochId;
 import coop.cirrane.core.epoch.NodeSet;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
@@ -26,6 +25,7 @@ import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.byzantine.InvalidBlockLeader;
+import coop.cirrane.simulation.byzantine.RecordForger;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.ClusterOptions;
 import coop.cirrane.simulation.cluster.NodeProcess;
@@ -52,7 +52,7 @@ class InvalidVoteTest extends ClusterTest {
   }
 
   @Test
-  void aRepeatedVoteOrSheetAddsNoWeight() {
+  void aRepeatedVoteOrRecordAddsNoWeight() {
     start(
         createOptions(1, 4)
             .setBehavior(
@@ -208,16 +208,16 @@ class InvalidVoteTest extends ClusterTest {
   }
 
   @Test
-  void aSheetCannotBeReplayedIntoAnotherBatch() {
+  void aRecordCannotBeReplayedOntoAnotherPage() {
     Choice[] choice = {Choice.YES};
     start(createOptions(1, 4).setVotePattern((_, _) -> choice[0]));
-    Map<SimulatedNode, Message.Ballots> sheets = new LinkedHashMap<>();
+    Map<SimulatedNode, Message.Records> records = new LinkedHashMap<>();
     cluster
         .getNetwork()
         .setFilter(
             (sender, _, message) -> {
-              if (message instanceof Message.Ballots vote) {
-                sheets.putIfAbsent(sender, vote);
+              if (message instanceof Message.Records vote) {
+                records.putIfAbsent(sender, vote);
               }
               return true;
             });
@@ -225,16 +225,11 @@ class InvalidVoteTest extends ClusterTest {
     choice[0] = Choice.BLANK;
     SignedProposal proposal = submitProposal();
     advanceSeconds(2);
-    Digest openingHash =
-        cluster.getInvariants().getBlocks().stream()
-            .filter(block -> block.getBody().proposals().contains(proposal))
-            .findFirst()
-            .orElseThrow()
-            .hash();
-    assertTrue(sheets.size() >= 3);
-    // The transport authenticates senders, so only the signers themselves can replay their sheets.
-    sheets.keySet().forEach(sender -> cluster.getInvariants().addFaultyNode(sender.getId()));
-    ImmutableMap.copyOf(sheets)
+    RangeRecord target = forgeRecord(0, proposal, "y").record();
+    assertTrue(records.size() >= 3);
+    // The transport authenticates senders, so only the signers themselves can replay their records.
+    records.keySet().forEach(sender -> cluster.getInvariants().addFaultyNode(sender.getId()));
+    ImmutableMap.copyOf(records)
         .forEach(
             (sender, vote) ->
                 cluster
@@ -243,22 +238,15 @@ class InvalidVoteTest extends ClusterTest {
                         replica ->
                             replica.onMessage(
                                 sender.getId(),
-                                Adversary.replaceSets(
+                                RecordForger.replaceRecords(
                                     vote,
-                                    shared ->
-                                        new SharedSet(
-                                            new BallotSet(
-                                                shared.set().signerIndex(),
-                                                List.of(
-                                                    new BallotLeaf(
-                                                        openingHash,
-                                                        shared
-                                                            .set()
-                                                            .leaves()
-                                                            .getFirst()
-                                                            .choices())),
-                                                shared.set().signature()),
-                                            shared.shares())))));
+                                    each ->
+                                        new SubmittedRecord(
+                                            new RangeRecord(
+                                                target.anchor(),
+                                                target.choices(),
+                                                each.record().attestation()),
+                                            each.blsSignature())))));
     advanceSeconds(5);
     assertEquals(Optional.empty(), client.findOutcome(proposal));
   }

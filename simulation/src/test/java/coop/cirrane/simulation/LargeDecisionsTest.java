@@ -13,7 +13,6 @@ import coop.cirrane.core.proposal.SignedProposal;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -90,8 +89,7 @@ class LargeDecisionsTest extends ClusterTest {
   }
 
   @Test
-  @Tag("known-issue")
-  void knownIssueADelayedSetExpiresManyBatchesInOneBlock() {
+  void aDelayedRecordExpiresFewPagesPerBlock() {
     long deadlineMs = openBacklog();
     cluster.advanceTime(Duration.ofMillis(deadlineMs - 1_200 - cluster.getWallTimeMs()));
     cluster.getNodes().forEach(node -> node.setSignerDelayMs(110));
@@ -100,7 +98,6 @@ class LargeDecisionsTest extends ClusterTest {
     getFollowers().getFirst().reevaluateBallots();
 
     client.getProposals().forEach(proposal -> assertOutcome(Outcome.EXPIRED, proposal));
-    assertTrue(
-        getMaxEntriesPerBlock() > 2 * 19, "fixed: expect at most 38 entries, and rename this test");
+    assertMaxEntriesPerBlock(2 * 19);
   }
 }

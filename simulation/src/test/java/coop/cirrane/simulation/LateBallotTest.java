@@ -2,23 +2,20 @@ package coop.cirrane.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.Replica;
+import coop.cirrane.consensus.ballotsigning.BallotRequest;
 import coop.cirrane.consensus.protocol.Message;
-import coop.cirrane.consensus.signing.DeferredChoice;
-import coop.cirrane.consensus.signing.JournalRecord;
-import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.core.ballot.Choice;
-import coop.cirrane.core.ballot.LateBallots;
-import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.ledger.Batch;
+import coop.cirrane.core.range.RangeRecord;
+import coop.cirrane.core.range.VoterAttestation;
 import coop.cirrane.simulation.byzantine.CensoringLeader;
 import coop.cirrane.simulation.cluster.ClusterOptions;
+import coop.cirrane.simulation.cluster.Messages;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -49,41 +46,22 @@ class LateBallotTest extends ClusterTest {
   }
 
   private void castChoice(SignedProposal proposal, Choice choice) {
-    SimulatedNode node = cluster.getNode(DISSENTER_INDEX);
-    cluster.getInvariants().onPolicyChoice(node, proposal, choice);
-    node.execute(replica -> replica.castBallots(List.of(createChoice(proposal, choice))));
+    cluster.getNode(DISSENTER_INDEX).castChoice(proposal, choice);
   }
 
-  private DeferredChoice createChoice(SignedProposal proposal, Choice choice) {
-    Entry.Decision decision = getDecision(proposal);
-    return new DeferredChoice(
-        proposal.id(),
-        decision.openingHash(),
-        decision.position(),
-        proposal.proposal().deadlineMs(),
-        choice);
-  }
-
-  private List<LateBallots.Item> listLateItems() {
-    return cluster.getInvariants().getBlocks().stream()
-        .flatMap(block -> block.getBody().lateBallots().stream())
-        .flatMap(record -> record.items().stream())
-        .toList();
-  }
-
-  private void closeBatches() {
+  private void waitUntilCold() {
     advanceSeconds(11);
     assertProposalPasses();
     advanceSeconds(1);
   }
 
   /** Throws {@code LOST_BALLOT} if the chain lacks {@code choice} for too long. */
-  private void dissentUnderCensoringLeader(Choice choice, boolean closesBatch, boolean isIdle) {
+  private void dissentUnderCensoringLeader(Choice choice, boolean isPageCold, boolean isIdle) {
     SignedProposal proposal =
         passWithoutDissenter(
             createOptions(1, 7).setBehavior(0, new CensoringLeader(false)), LIFETIME);
-    if (closesBatch) {
-      closeBatches();
+    if (isPageCold) {
+      waitUntilCold();
     }
     rotateLeaderUntil(node -> !node.isHonest());
     cluster.getInvariants().startDelayChecks();
@@ -96,7 +74,7 @@ class LateBallotTest extends ClusterTest {
     }
   }
 
-  @ParameterizedTest(name = "{0} closesBatch={1} isIdle={2}")
+  @ParameterizedTest(name = "{0} isPageCold={1} isIdle={2}")
   @CsvSource({
     "NO, false, true",
     "NO, false, false",
@@ -109,8 +87,8 @@ class LateBallotTest extends ClusterTest {
     "YES, true, true",
     "YES, true, false"
   })
-  void aFaultyLeaderCannotOmitALateChoice(Choice choice, boolean closesBatch, boolean isIdle) {
-    assertDoesNotThrow(() -> dissentUnderCensoringLeader(choice, closesBatch, isIdle));
+  void aFaultyLeaderCannotOmitALateChoice(Choice choice, boolean isPageCold, boolean isIdle) {
+    assertDoesNotThrow(() -> dissentUnderCensoringLeader(choice, isPageCold, isIdle));
   }
 
   @Test
@@ -123,18 +101,33 @@ class LateBallotTest extends ClusterTest {
         .setFilter(
             (sender, recipient, message) ->
                 !(recipient.equals(leader)
-                    && (message instanceof Message.Escalation
-                        || (sender.getIndex() == DISSENTER_INDEX && carriesSets(message)))));
+                    && (message instanceof Message.InputEscalation
+                        || (sender.getIndex() == DISSENTER_INDEX && carriesRecords(message)))));
     SignedProposal proposal = submitProposal();
     assertOutcome(Outcome.PASSED, proposal);
     advanceSeconds(20);
 
-    assertRecorded(proposal);
+    assertRecorded(Choice.YES, proposal);
   }
 
-  private void assertRecorded(SignedProposal proposal) {
+  /** Also asserts that exactly one record in the chain holds the dissenter's ballot. */
+  private void assertRecorded(Choice expected, SignedProposal proposal) {
     String nodeId = cluster.getNode(DISSENTER_INDEX).getId();
-    assertTrue(cluster.getInvariants().isBallotRecorded(nodeId, proposal.id()));
+    long number = cluster.getInvariants().getProposalNumber(proposal.id());
+    assertEquals(expected, cluster.getInvariants().getRecordedChoice(nodeId, proposal.id()));
+    assertEquals(
+        1,
+        listInputs(RangeRecord.class, 0).stream()
+            .filter(
+                record ->
+                    record.attestation() instanceof VoterAttestation.Single single
+                        && single.voterNumber() == DISSENTER_INDEX)
+            .filter(record -> record.choices().get(number) != Choice.BLANK)
+            .count());
+  }
+
+  private static boolean carriesRecords(Message message) {
+    return !Messages.listRecords(message).isEmpty();
   }
 
   static void censorLateRecord() {
@@ -142,37 +135,32 @@ class LateBallotTest extends ClusterTest {
   }
 
   @Test
-  void aChoiceSoonAfterTheOutcomeIsRecordedInItsBatch() {
+  void aChoiceSoonAfterTheOutcomeIsRecorded() {
     SignedProposal proposal = passWithoutDissenter(LIFETIME);
     cluster.advanceTime(Duration.ofMillis(600));
     castNo(proposal);
     advanceSeconds(1);
 
-    Batch batch =
-        cluster
-            .getNode(0)
-            .getProcess()
-            .getLedger()
-            .getFinalizedState()
-            .findBatch(getDecision(proposal).openingHash())
-            .orElseThrow();
-    assertEquals("n", batch.getRecordedChoices(DISSENTER_INDEX).toString());
+    assertRecorded(Choice.NO, proposal);
     assertEquals(0, getDecision(proposal).noWeight());
-    assertEquals(List.of(), listLateItems());
   }
 
   @Test
-  void aChoiceAfterItsBatchHasClosedIsRecordedOnceAlsoInALaterEpoch() {
+  void aChoiceOnAColdPageIsRecordedOnceAlsoInALaterEpoch() {
     SignedProposal proposal = passWithoutDissenter(LIFETIME);
-    closeBatches();
-    cluster.getNetwork().setFilter((_, _, message) -> !(message instanceof Message.LateVote));
+    waitUntilCold();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, _, message) ->
+                sender.getIndex() != DISSENTER_INDEX || !carriesRecords(message));
     castNo(proposal);
     client.submitWeightChange(cluster.getNode(0), 11, LIFETIME);
     runUntilEpoch(1);
     cluster.getNetwork().heal();
     advanceSeconds(10);
 
-    assertEquals(List.of(new LateBallots.Item(proposal.id(), Choice.NO)), listLateItems());
+    assertRecorded(Choice.NO, proposal);
     cluster.runUntilQuiescent(Duration.ofSeconds(2), TIMEOUT);
   }
 
@@ -188,36 +176,29 @@ class LateBallotTest extends ClusterTest {
             (sender, _, message) ->
                 sender.getIndex() != DISSENTER_INDEX
                     || message.epoch() > 0
-                    || !(message instanceof Message.Ballots));
+                    || !carriesRecords(message));
     SignedProposal change = client.submitWeightChange(cluster.getNode(0), 11, LIFETIME);
     runUntilEpoch(1);
     advanceSeconds(2);
 
-    Batch batch =
-        cluster
-            .getNode(0)
-            .getProcess()
-            .getLedger()
-            .getFinalizedState()
-            .findBatch(getDecision(change).openingHash())
-            .orElseThrow();
     assertEquals(0, getDecision(change).noWeight());
-    assertEquals("n", batch.getRecordedChoices(DISSENTER_INDEX).toString());
+    assertRecorded(Choice.NO, change);
   }
 
   @Test
-  void aChoiceThatMissesItsBatchBecomesALateRecord() {
+  void aChoiceThatMissesItsHotPageIsRecorded() {
     SignedProposal proposal = passWithoutDissenter(LIFETIME);
     cluster
         .getNetwork()
         .setFilter(
-            (sender, _, message) -> sender.getIndex() != DISSENTER_INDEX || !carriesSets(message));
+            (sender, _, message) ->
+                sender.getIndex() != DISSENTER_INDEX || !carriesRecords(message));
     rotateLeaderUntil(leader -> leader.getIndex() != DISSENTER_INDEX);
     castNo(proposal);
-    closeBatches();
-    advanceSeconds(2);
-
-    assertEquals(List.of(new LateBallots.Item(proposal.id(), Choice.NO)), listLateItems());
+    waitUntilCold();
+    cluster.getNetwork().heal();
+    advanceSeconds(3);
+    assertRecorded(Choice.NO, proposal);
   }
 
   @Test
@@ -231,21 +212,14 @@ class LateBallotTest extends ClusterTest {
     assertEquals(height, getCommittedHeight());
   }
 
-  /** Drops the ballot sets and late records of the dissenter. */
+  /** Drops the records of the dissenter. */
   private void dropDissenterBallots() {
     rotateLeaderUntil(leader -> leader.getIndex() != DISSENTER_INDEX);
     cluster
         .getNetwork()
         .setFilter(
             (sender, _, message) ->
-                sender.getIndex() != DISSENTER_INDEX
-                    || !(carriesSets(message) || message instanceof Message.LateVote));
-  }
-
-  private static boolean carriesSets(Message message) {
-    return message instanceof Message.Ballots
-        || (message instanceof Message.Escalation escalation
-            && !escalation.input().ballotSets().isEmpty());
+                sender.getIndex() != DISSENTER_INDEX || !carriesRecords(message));
   }
 
   private void breakLinkToLeader() {
@@ -281,20 +255,20 @@ class LateBallotTest extends ClusterTest {
   @Test
   void aLateChoiceSurvivesARestartAndIsRecordedOnce() {
     SignedProposal proposal = passWithoutDissenter(LIFETIME);
-    closeBatches();
+    waitUntilCold();
     dropDissenterBallots();
     castNo(proposal);
     advanceSeconds(1);
     restartDissenter();
     restartDissenter();
 
-    assertEquals(List.of(new LateBallots.Item(proposal.id(), Choice.NO)), listLateItems());
+    assertRecorded(Choice.NO, proposal);
   }
 
   @Test
   void aSignedLateChoiceBindsTheNextProcess() {
     SignedProposal proposal = passWithoutDissenter(LIFETIME);
-    closeBatches();
+    waitUntilCold();
     dropDissenterBallots();
     castNo(proposal);
     advanceSeconds(1);
@@ -302,33 +276,33 @@ class LateBallotTest extends ClusterTest {
     castChoice(proposal, Choice.ABSTAIN);
     advanceSeconds(3);
 
-    assertEquals(List.of(new LateBallots.Item(proposal.id(), Choice.NO)), listLateItems());
+    assertRecorded(Choice.NO, proposal);
   }
 
   @Test
-  void aSignedChoiceIsRecordedIfItsBatchClosesWhileTheNodeIsDown() {
+  void aSignedChoiceIsRecordedIfItsPageBecomesColdWhileTheNodeIsDown() {
     SignedProposal proposal = passWithoutDissenter(LIFETIME);
     dropDissenterBallots();
     castNo(proposal);
     advanceSeconds(1);
     cluster.getNode(DISSENTER_INDEX).crash();
-    closeBatches();
+    waitUntilCold();
     cluster.getNetwork().heal();
     cluster.getNode(DISSENTER_INDEX).start();
     cluster.runUntilReady(TIMEOUT);
     advanceSeconds(3);
 
-    assertEquals(List.of(new LateBallots.Item(proposal.id(), Choice.NO)), listLateItems());
+    assertRecorded(Choice.NO, proposal);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void anUnrecordedYesBindsTheNodeAfterItsBatchHasClosed(boolean restarts) {
+  void anUnrecordedYesBindsTheNodeOnAColdPage(boolean restarts) {
     start(createOptions(1, 7));
     dropDissenterBallots();
     SignedProposal proposal = submitProposal();
     assertOutcome(Outcome.PASSED, proposal);
-    closeBatches();
+    waitUntilCold();
     cluster.getNetwork().heal();
     pruneJournals();
     if (restarts) {
@@ -337,38 +311,22 @@ class LateBallotTest extends ClusterTest {
     castNo(proposal);
     advanceSeconds(3);
 
-    assertEquals(List.of(), listLateItems());
-  }
-
-  @Test
-  void theJournalDropsARecordedLateChoice() {
-    SignedProposal proposal = passWithoutDissenter(LIFETIME);
-    closeBatches();
-    castNo(proposal);
-    advanceSeconds(1);
-    assertTrue(hasLateChoice());
-    pruneJournals();
-    assertFalse(hasLateChoice());
-  }
-
-  private boolean hasLateChoice() {
-    return cluster.getNode(DISSENTER_INDEX).getDisk().load().stream()
-        .anyMatch(record -> record.getClass().getSimpleName().equals("LateChoice"));
+    assertRecorded(Choice.YES, proposal);
   }
 
   @Test
   void aLateRecordReachesAnIdleLeaderThroughTheOtherNodes() {
     SignedProposal proposal = passWithoutDissenter(LIFETIME);
-    closeBatches();
+    waitUntilCold();
     breakLinkToLeader();
     castNo(proposal);
     advanceSeconds(10);
 
-    assertEquals(List.of(new LateBallots.Item(proposal.id(), Choice.NO)), listLateItems());
+    assertRecorded(Choice.NO, proposal);
   }
 
   @Test
-  void dissentThatABoundaryVoidsIsRecordedAgainAfterARestart() {
+  void dissentOutlastsABoundaryWhileItsNodeIsDown() {
     Choice[] majorityChoice = {Choice.BLANK};
     start(
         createOptions(1, 7)
@@ -388,32 +346,34 @@ class LateBallotTest extends ClusterTest {
         .filter(SimulatedNode::isRunning)
         .forEach(SimulatedNode::reevaluateBallots);
     assertOutcome(Outcome.PASSED, proposal);
-    closeBatches();
+    waitUntilCold();
     cluster.getNode(DISSENTER_INDEX).start();
     cluster.runUntilReady(TIMEOUT);
     advanceSeconds(3);
 
-    assertTrue(listLateItems().contains(new LateBallots.Item(proposal.id(), Choice.NO)));
+    assertRecorded(Choice.NO, proposal);
   }
 
   @Test
-  void aChoiceOnABatchThatAnIdleLedgerNeverClosesIsRecordedDespiteABrokenLink() {
+  void aChoiceOnAHotPageOfAnIdleLedgerIsRecordedDespiteABrokenLink() {
     SignedProposal proposal = passWithoutDissenter(LIFETIME);
     breakLinkToLeader();
     castChoice(proposal, Choice.YES);
     advanceSeconds(5);
 
-    assertRecorded(proposal);
+    assertRecorded(Choice.YES, proposal);
   }
 
   @Test
-  void aChoiceWhoseSetReachesNoNodeOfAnIdleLedgerBecomesALateRecord() {
+  void aRecordThatReachesNoNodeOfAnIdleLedgerIsSentAgain() {
     SignedProposal proposal = passWithoutDissenter(LIFETIME);
-    cluster.getNetwork().setFilter((_, _, message) -> !carriesSets(message));
+    cluster.getNetwork().setFilter((_, _, message) -> !carriesRecords(message));
     castChoice(proposal, Choice.YES);
     advanceSeconds(20);
+    cluster.getNetwork().heal();
+    advanceSeconds(5);
 
-    assertEquals(List.of(new LateBallots.Item(proposal.id(), Choice.YES)), listLateItems());
+    assertRecorded(Choice.YES, proposal);
   }
 
   @Test
@@ -423,18 +383,9 @@ class LateBallotTest extends ClusterTest {
     castNo(proposal);
     advanceSeconds(20);
 
-    Batch batch =
-        cluster
-            .getNode(0)
-            .getProcess()
-            .getLedger()
-            .getFinalizedState()
-            .findBatch(getDecision(proposal).openingHash())
-            .orElseThrow();
-    assertEquals("n", batch.getRecordedChoices(DISSENTER_INDEX).toString());
+    assertRecorded(Choice.NO, proposal);
   }
 
-  /** The next block closes the batch after the deadline, which rules out a late record. */
   @Test
   void lateDissentNearItsDeadlineReachesAnIdleLeaderThroughTheOtherNodes() {
     SignedProposal proposal = passWithoutDissenter(Duration.ofSeconds(10));
@@ -470,30 +421,28 @@ class LateBallotTest extends ClusterTest {
     castNo(proposal);
     advanceSeconds(3);
 
-    assertEquals(List.of(new LateBallots.Item(proposal.id(), Choice.NO)), listLateItems());
+    assertRecorded(Choice.NO, proposal);
   }
 
   @Test
   void aRefusedLateChoiceDropsNoOtherOne() {
     SignedProposal first = passWithoutDissenter(LIFETIME);
     List<SignedProposal> proposals = List.of(first, submitProposal(), submitProposal());
-    closeBatches();
+    waitUntilCold();
     SimulatedNode node = cluster.getNode(DISSENTER_INDEX);
     // Only the signer knows this choice.
-    var record =
-        new JournalRecord.LateChoice(createChoice(proposals.get(1), Choice.ABSTAIN), false);
+    RangeRecord journaled = forgeRecord(DISSENTER_INDEX, first, "a").record();
+    cluster.getInvariants().onPolicyChoice(node, first, Choice.ABSTAIN);
     node.execute(
-        _ -> node.getProcess().sign(new SigningRequest.StoreChoices(List.of(record)), _ -> {}));
-    List<SignedProposal> signable = List.of(first, proposals.getLast());
-    signable.forEach(proposal -> cluster.getInvariants().onPolicyChoice(node, proposal, Choice.NO));
-    node.execute(
-        replica ->
-            replica.castBallots(
-                proposals.stream().map(proposal -> createChoice(proposal, Choice.NO)).toList()));
+        _ ->
+            node.getProcess()
+                .signBallot(
+                    new BallotRequest.SignRecord(journaled.anchor(), journaled.choices(), false),
+                    _ -> {}));
+    advanceSeconds(1);
+    proposals.forEach(this::castNo);
     advanceSeconds(3);
-
-    assertEquals(
-        signable.stream().map(proposal -> new LateBallots.Item(proposal.id(), Choice.NO)).toList(),
-        listLateItems());
+    proposals.forEach(
+        proposal -> assertRecorded(proposal.equals(first) ? Choice.ABSTAIN : Choice.NO, proposal));
   }
 }

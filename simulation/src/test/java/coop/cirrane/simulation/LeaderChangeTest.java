@@ -10,20 +10,20 @@ import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.host.ReplicaConfig;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Schedule;
+import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.ballot.Choice;
-import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.block.Block;
-import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
-import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.simulation.byzantine.Adversary;
+import coop.cirrane.simulation.byzantine.RecordForger;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.ClusterOptions;
 import coop.cirrane.simulation.cluster.NodeProcess;
@@ -351,7 +351,8 @@ class LeaderChangeTest extends ClusterTest {
         new Behavior() {
           @Override
           public void receive(NodeProcess process, String peerId, Message message) {
-            if (!(message instanceof Message.Submission || message instanceof Message.Escalation)) {
+            if (!(message instanceof Message.InputSubmission
+                || message instanceof Message.InputEscalation)) {
               process.deliver(peerId, message);
             }
           }
@@ -382,11 +383,12 @@ class LeaderChangeTest extends ClusterTest {
         .getNetwork()
         .setFilter(
             (sender, receiver, message) -> {
-              if (message instanceof Message.Escalation && !receiver.equals(cluster.getLeader())) {
+              if (message instanceof Message.InputEscalation
+                  && !receiver.equals(cluster.getLeader())) {
                 senderIndexes.add(sender.getIndex());
               }
-              return !(message instanceof Message.Ballots
-                  || (message instanceof Message.Escalation
+              return !(message instanceof Message.Records
+                  || (message instanceof Message.InputEscalation
                       && receiver.equals(cluster.getLeader())));
             });
     submitProposal();
@@ -407,49 +409,31 @@ class LeaderChangeTest extends ClusterTest {
   }
 
   @Test
-  void escalatedLateRecordsWithoutCreditReachNoBlock() {
-    start(createOptions(1, 7).setBehavior(0, SCRIPTED).setVotePattern((_, _) -> Choice.BLANK));
-    Digest proposalId = submitProposal().id();
+  void escalatedLateRecordsShareBlocksAndEndNoWindow() {
+    start(
+        createOptions(1, 7)
+            .setBehavior(0, SCRIPTED)
+            .setVotePattern((index, _) -> index == 0 ? Choice.BLANK : Choice.YES));
+    List<SignedProposal> proposals =
+        Stream.generate(() -> createProposal(LIFETIME)).limit(100).toList();
+    cluster.getNode(1).execute(replica -> proposals.forEach(replica::submitProposal));
     advanceSeconds(5);
     rotateLeaderUntil(SimulatedNode::isHonest);
     long nullifiedCount = countNullifiedWindows();
-    int initialCredit = 16;
-    for (int sequence = 0; sequence < initialCredit; sequence++) {
-      escalateLateRecord(sequence, proposalId);
-      advanceSeconds(2);
+    long height = getCommittedHeight();
+    RecordForger forger = getForger(0);
+    for (int position = 0; position < proposals.size(); position++) {
+      SubmittedRecord record = forgeRecord(0, proposals.getFirst(), "-".repeat(position) + "n");
+      forger
+          .adversary()
+          .process()
+          .transmit(forger.adversary().getPeerIds(), forger.createEscalation(record));
+      cluster.advanceTime(Duration.ofMillis(100));
     }
-    assertEquals(
-        initialCredit,
-        cluster.getInvariants().getBlocks().stream()
-            .mapToInt(block -> block.getBody().lateBallots().size())
-            .sum());
-    long writeCount = cluster.countDiskWrites();
-
-    escalateLateRecord(initialCredit, proposalId);
     advanceSeconds(5);
-
-    assertEquals(writeCount, cluster.countDiskWrites());
+    assertEquals(proposals.size(), listInputs(RangeRecord.class, height).size());
+    assertTrue(getCommittedHeight() - height <= 16, "blocks: " + (getCommittedHeight() - height));
     assertEquals(nullifiedCount, countNullifiedWindows());
-  }
-
-  private void escalateLateRecord(int sequence, Digest proposalId) {
-    Adversary adversary = new Adversary(cluster.getNode(0).getProcess());
-    List<LateBallots.Item> items = List.of(new LateBallots.Item(proposalId, Choice.NO));
-    LateBallots record =
-        new LateBallots(
-            0,
-            sequence,
-            items,
-            cluster
-                .getNode(0)
-                .getKeys()
-                .ed25519()
-                .sign(LateBallots.toSignedBytes(getEpoch().id(), sequence, items)));
-    adversary
-        .process()
-        .transmit(
-            adversary.getPeerIds(),
-            new Message.Escalation(0, BlockBody.ofBallotSets(List.of(), List.of(record))));
   }
 
   @Test

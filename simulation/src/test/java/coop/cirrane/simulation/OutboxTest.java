@@ -6,14 +6,15 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.ballot.Choice;
-import coop.cirrane.core.ballot.ChoiceVector;
-import coop.cirrane.core.ballot.Sheet;
-import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.block.BodyPart;
+import coop.cirrane.core.block.NumberedWithdrawal;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.crypto.Ed25519Signer;
 import coop.cirrane.ledger.Rejection;
 import coop.cirrane.simulation.byzantine.Adversary;
@@ -27,7 +28,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A node holds withdrawals or evidence that have reached no leader. */
@@ -75,12 +75,13 @@ class OutboxTest extends ClusterTest {
     dropSubmissionsOfHolder();
     client.withdraw(proposal, holder);
     Adversary adversary = new Adversary(cluster.getNode(0).getProcess());
-    Digest openingHash = adversary.drawDigest();
-    for (Choice choice : List.of(Choice.YES, Choice.NO)) {
-      Sheet sheet = new Sheet(openingHash, ChoiceVector.create(1, _ -> choice));
+    long view = holder.getStatus().view();
+    for (int count = 0; count < 2; count++) {
       adversary
           .process()
-          .transmit(List.of(holder.getId()), adversary.signSheet(getEpoch().id(), sheet));
+          .transmit(
+              List.of(holder.getId()),
+              adversary.signVote(new Statement(VoteKind.NOTARIZE, view, adversary.drawDigest())));
     }
     advanceSeconds(1);
     client.submitNode(
@@ -114,17 +115,23 @@ class OutboxTest extends ClusterTest {
     assertOutcome(Outcome.WITHDRAWN, proposal);
     backlog.forEach(each -> assertOutcome(Outcome.WITHDRAWN, each));
     // A block with one escalated withdrawal can precede the resend.
-    List<Withdrawal> firstResend =
+    List<NumberedWithdrawal> firstResend =
         cluster.getInvariants().getBlocks().stream()
-            .map(block -> block.getBody().withdrawals())
+            .flatMap(block -> block.getParts().stream())
+            .flatMap(
+                part ->
+                    part instanceof BodyPart.Withdrawals withdrawals
+                        ? Stream.of(withdrawals.inputs())
+                        : Stream.empty())
             .filter(withdrawals -> withdrawals.size() > 1)
             .findFirst()
             .orElseThrow();
-    assertTrue(firstResend.stream().anyMatch(each -> each.proposalId().equals(proposal.id())));
+    assertTrue(
+        firstResend.stream()
+            .anyMatch(each -> each.withdrawal().proposalId().equals(proposal.id())));
   }
 
   @Test
-  @Tag("known-issue")
   void oneMembersWithdrawalsLeaveCapacityForAnother() {
     List<SignedProposal> backlog = new ArrayList<>();
     for (int count = 0; count < 5; count++) {
@@ -184,8 +191,8 @@ class OutboxTest extends ClusterTest {
         .setFilter(
             (sender, _, message) ->
                 !sender.equals(holder)
-                    || !(message instanceof Message.Submission
-                        || message instanceof Message.Escalation
+                    || !(message instanceof Message.InputSubmission
+                        || message instanceof Message.InputEscalation
                         || message instanceof Message.Claims));
   }
 }

@@ -15,7 +15,6 @@ import coop.cirrane.consensus.signing.SigningHistory;
 import coop.cirrane.consensus.sync.CertificateFetcher;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.simulation.byzantine.BehaviorKind;
 import coop.cirrane.simulation.invariant.Violation;
@@ -98,14 +97,9 @@ public class PlantedFaultTest {
     assertScenarioViolates("CONFLICTING_SIGNATURES", RecoveryTest.class, "losePowerAfterProposing");
     long seed =
         assertCaught(
-            "CONFLICTING_SIGNATURES|CHANGED_CHOICE|FORK|STALE_READ",
-            Optional.empty(),
-            NODE_COUNT,
-            RulesVersion.SECOND);
+            "CONFLICTING_SIGNATURES|CHANGED_CHOICE|FORK|STALE_READ", Optional.empty(), NODE_COUNT);
     // Without the planted fault, that seed must violate nothing.
-    RandomScenario control = new RandomScenario(seed);
-    control.setRulesVersion(RulesVersion.SECOND);
-    control.run();
+    new RandomScenario(seed).run();
   }
 
   @Test
@@ -361,14 +355,9 @@ public class PlantedFaultTest {
     assertCaught(expectedKinds, Arrays.stream(behaviors).findFirst(), NODE_COUNT);
   }
 
-  private void assertCaught(String expectedKinds, Optional<BehaviorKind> behavior, int nodeCount) {
-    assertCaught(expectedKinds, behavior, nodeCount, RulesVersion.LATEST);
-  }
-
   /** Returns the seed that shows the violation. */
   @CanIgnoreReturnValue
-  private long assertCaught(
-      String expectedKinds, Optional<BehaviorKind> behavior, int nodeCount, int rulesVersion) {
+  private long assertCaught(String expectedKinds, Optional<BehaviorKind> behavior, int nodeCount) {
     String violation =
         (String)
             classLoader.invokeStatic(
@@ -376,23 +365,20 @@ public class PlantedFaultTest {
                 "findViolation",
                 behavior.map(BehaviorKind::name),
                 nodeCount,
-                rulesVersion,
                 expectedKinds.matches(TIMELY_KINDS));
     assertTrue(violation.matches("(?s)seed \\d+: (" + expectedKinds + ").*"), violation);
     return Long.parseLong(violation.substring("seed ".length(), violation.indexOf(':')));
   }
 
   static String findViolation(
-      Optional<String> behaviorName,
-      Integer nodeCount,
-      Integer rulesVersion,
-      Boolean needsTimelyRun) {
+      Optional<String> behaviorName, Integer nodeCount, Boolean needsTimelyRun) {
+
     for (long seed = 0; seed < MAX_SEED_COUNT; seed++) {
       RandomScenario scenario =
           behaviorName.isPresent()
               ? new RandomScenario(seed, nodeCount, BehaviorKind.valueOf(behaviorName.get()))
               : new RandomScenario(seed);
-      scenario.setRulesVersion(rulesVersion);
+
       if (needsTimelyRun && !scenario.isTimely()) {
         continue;
       }

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
-import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.simulation.byzantine.BehaviorKind;
 import coop.cirrane.simulation.scenario.HolderCrashScenario;
 import coop.cirrane.simulation.scenario.RandomScenario;
@@ -35,31 +34,6 @@ class RandomScenarioTest {
   void mixedFaultsBreakNoInvariant(long seed) {
     assertDoesNotThrow(
         () -> new RandomScenario(seed).run(), "reproduce with: bin/simulate trace " + seed);
-  }
-
-  static LongStream listVersion2Seeds() {
-    return LongStream.range(0, 40);
-  }
-
-  /** A running ledger keeps version 2 until it votes for a later one. */
-  @ParameterizedTest(name = "seed={0}")
-  @MethodSource("listVersion2Seeds")
-  void mixedFaultsBreakNoInvariantOfRulesVersion2(long seed) {
-    RandomScenario scenario = new RandomScenario(seed);
-    scenario.setRulesVersion(RulesVersion.SECOND);
-    assertDoesNotThrow(scenario::run, scenario.describeFaults());
-  }
-
-  static LongStream listVersion4Seeds() {
-    return LongStream.range(0, 60);
-  }
-
-  @ParameterizedTest(name = "seed={0}")
-  @MethodSource("listVersion4Seeds")
-  void mixedFaultsBreakNoInvariantOfRulesVersion4(long seed) {
-    assertDoesNotThrow(
-        () -> new RandomScenario(seed, RulesVersion.FOURTH).run(),
-        "reproduce with: bin/simulate trace --rules-version 4 " + seed);
   }
 
   static LongStream listClockSeeds() {

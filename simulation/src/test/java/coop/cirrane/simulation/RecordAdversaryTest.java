@@ -2,7 +2,6 @@ package coop.cirrane.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
-import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.simulation.byzantine.BehaviorKind;
 import coop.cirrane.simulation.scenario.LargeScenario;
 import coop.cirrane.simulation.scenario.RandomScenario;
@@ -15,8 +14,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The behaviors that attack the inputs and blocks of rules version 4. -Dcirrane.adversarySeedCount
- * and -Dcirrane.adversaryNodeCount extend the runs.
+ * The behaviors that attack the inputs and blocks . -Dcirrane.adversarySeedCount and
+ * -Dcirrane.adversaryNodeCount extend the runs.
  */
 class RecordAdversaryTest {
   private static final int SEED_COUNT = Integer.getInteger("cirrane.adversarySeedCount", 1);
@@ -24,7 +23,7 @@ class RecordAdversaryTest {
       List.of(
           BehaviorKind.INVALID_BLOCKS,
           BehaviorKind.CENSORS_SUBMISSIONS,
-          BehaviorKind.CENSORS_SHEETS,
+          BehaviorKind.CENSORS_RECORDS,
           BehaviorKind.WITHHOLDING_RELAY,
           BehaviorKind.INVALID_SIGNATURES,
           BehaviorKind.CANCELLING_SIGNATURES,
@@ -38,7 +37,9 @@ class RecordAdversaryTest {
           BehaviorKind.SELECTIVE_LEADER,
           BehaviorKind.CANCELLING_KEYS,
           BehaviorKind.COVERT_CONFLICTING_BALLOTS,
-          BehaviorKind.FORGES_PARTS);
+          BehaviorKind.FORGES_PARTS,
+          BehaviorKind.STALE_ANCHORS,
+          BehaviorKind.COLD_PAGES);
 
   static Stream<Arguments> listRuns() {
     return KINDS.stream()
@@ -61,7 +62,7 @@ class RecordAdversaryTest {
   @MethodSource("listRuns")
   void eachBehaviorBreaksNoInvariant(BehaviorKind kind, int nodeCount, long seed) {
     RandomScenario scenario = new RandomScenario(seed, nodeCount, kind);
-    scenario.setRulesVersion(RulesVersion.FOURTH);
+
     assertDoesNotThrow(scenario::run, kind + " nodeCount=" + nodeCount + " seed=" + seed);
   }
 
@@ -76,12 +77,12 @@ class RecordAdversaryTest {
                 BehaviorKind.FORGING_RELAY,
                 BehaviorKind.WITHHOLDING_RELAY,
                 BehaviorKind.INVALID_SIGNATURES,
-                BehaviorKind.CENSORS_SHEETS,
+                BehaviorKind.CENSORS_RECORDS,
                 BehaviorKind.CONFLICTING_BALLOTS,
                 BehaviorKind.FORGES_PARTS),
             areLightNodesFaulty,
             true);
-    scenario.getOptions().setRulesVersion(RulesVersion.FOURTH);
+
     assertDoesNotThrow(scenario::run);
   }
 }

@@ -1,7 +1,6 @@
 package coop.cirrane.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.HashMultiset;
@@ -11,12 +10,8 @@ import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.PartId;
 import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.ballot.Choice;
-import coop.cirrane.core.ballot.ChoiceVector;
-import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.block.BodyPart;
-import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.ProposalType;
-import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.range.Anchor;
 import coop.cirrane.core.range.RangeChoices;
@@ -26,7 +21,6 @@ import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.ledger.page.PageView;
 import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.byzantine.CensoringLeader;
-import coop.cirrane.simulation.byzantine.PartForger;
 import coop.cirrane.simulation.byzantine.RecordForger;
 import coop.cirrane.simulation.byzantine.SelectiveLeader;
 import coop.cirrane.simulation.cluster.Behavior;
@@ -49,21 +43,19 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The way of records into the blocks of rules version 4, and of those blocks to their voters. */
+/** The way of records into blocks, and of those blocks to their voters. */
 class RecordPipelineTest extends ClusterTest {
   private final List<String> events = new ArrayList<>();
   private final Multiset<Class<?>> messageCounts = HashMultiset.create();
 
-  private void startAtVersion4(ClusterOptions options) {
+  private void startTraced(ClusterOptions options) {
     start(
-        options
-            .setRulesVersion(RulesVersion.FOURTH)
-            .setTraceSink(
-                line -> {
-                  if (line.contains("ignoring") || line.contains("is invalid")) {
-                    events.add(line);
-                  }
-                }));
+        options.setTraceSink(
+            line -> {
+              if (line.contains("ignoring") || line.contains("is invalid")) {
+                events.add(line);
+              }
+            }));
   }
 
   private void filterMessages(Network.Filter filter) {
@@ -84,14 +76,7 @@ class RecordPipelineTest extends ClusterTest {
   }
 
   private List<RangeRecord> listRecords() {
-    return cluster.getInvariants().getBlocks().stream()
-        .flatMap(block -> block.getParts().stream())
-        .flatMap(
-            part ->
-                part instanceof BodyPart.Records(List<RangeRecord> inputs)
-                    ? inputs.stream()
-                    : Stream.empty())
-        .toList();
+    return listInputs(RangeRecord.class, 0);
   }
 
   /** Returns whether the chain holds the node's ballot on each of the client's proposals. */
@@ -121,7 +106,7 @@ class RecordPipelineTest extends ClusterTest {
   @ParameterizedTest(name = "nodeCount={0} isIndependent={1}")
   @CsvSource({"4,false", "4,true", "22,false", "22,true", "48,false", "48,true"})
   void aSteadyLoadCrossesLeadersAndABoundaryWithoutARepair(int nodeCount, boolean isIndependent) {
-    startAtVersion4(
+    startTraced(
         createOptions(nodeCount, nodeCount)
             .setVotePattern(isIndependent ? VotePattern.INDEPENDENT : VotePattern.UNANIMOUS)
             .setConfig(Configs.create(nodeCount > 32, 4, 16, 4_096)));
@@ -140,7 +125,7 @@ class RecordPipelineTest extends ClusterTest {
 
   @Test
   void anIdleClusterRecordsAllBallotsOfADecisionInAFewAggregates() {
-    startAtVersion4(createOptions(1, 100));
+    startTraced(createOptions(1, 100));
     filterMessages((_, _, _) -> true);
     for (int count = 0; count < 5; count++) {
       long height = getCommittedHeight();
@@ -155,7 +140,7 @@ class RecordPipelineTest extends ClusterTest {
   @ParameterizedTest(name = "silencesRelays={0}")
   @ValueSource(booleans = {false, true})
   void aLeaderGetsEachRecordOnceAlsoIfOneRelayPerGroupIsSilent(boolean silencesRelays) {
-    startAtVersion4(createOptions(1, 60).setConfig(Configs.create(true)));
+    startTraced(createOptions(1, 60).setConfig(Configs.create(true)));
     Map<Integer, SimulatedNode> firstRelaysByRegion = new HashMap<>();
     List<SubmittedRecord> received = new ArrayList<>();
     Set<SimulatedNode> senders = new HashSet<>();
@@ -183,7 +168,7 @@ class RecordPipelineTest extends ClusterTest {
 
   @Test
   void segmentsLeaveBeforeTheirBlockIsBuilt() {
-    startAtVersion4(
+    startTraced(
         createOptions(1, 40)
             .setVotePattern(VotePattern.INDEPENDENT)
             .setConfig(Configs.create(true, 4, 16, 1_024)));
@@ -213,7 +198,7 @@ class RecordPipelineTest extends ClusterTest {
   @ValueSource(booleans = {false, true})
   void aLeaderThatOmitsRecordsInAnIdleClusterIsReplaced(boolean isLate) {
     Behavior leader = isLate ? new SelectiveLeader() : new CensoringLeader(false);
-    startAtVersion4(createOptions(1, 10).setBehavior(0, leader));
+    startTraced(createOptions(1, 10).setBehavior(0, leader));
     rotateLeaderUntil(node -> node.getIndex() == 0);
     filterMessages(
         (_, receiver, message) ->
@@ -225,7 +210,7 @@ class RecordPipelineTest extends ClusterTest {
 
   @Test
   void aLeaderThatOmitsAFenceInAnIdleClusterIsReplaced() {
-    startAtVersion4(createOptions(1, 7).setBehavior(0, new CensoringLeader(true)));
+    startTraced(createOptions(1, 7).setBehavior(0, new CensoringLeader(true)));
     rotateLeaderUntil(node -> node.getIndex() == 0);
     long height = getCommittedHeight();
     cluster.getNode(3).crash();
@@ -241,7 +226,7 @@ class RecordPipelineTest extends ClusterTest {
 
   @Test
   void aNodesFencesCauseABurstOfBlocksInAnIdleClusterAndThenOneAMinute() {
-    startAtVersion4(createOptions(1, 4).setBehavior(0, SCRIPTED));
+    startTraced(createOptions(1, 4).setBehavior(0, SCRIPTED));
     Adversary adversary = new Adversary(cluster.getNode(0).getProcess());
     filterMessages(
         (sender, _, message) -> sender.isHonest() || !(message instanceof Message.BlockProposal));
@@ -255,51 +240,11 @@ class RecordPipelineTest extends ClusterTest {
     assertTrue(blockCount >= 15 && blockCount <= 16 + 3 + 3, blockCount + " blocks");
   }
 
-  @Test
-  void aBallotSetOfAnEarlierRulesVersionIsNeitherForwardedNorSearchedFor() {
-    startAtVersion4(createOptions(1, 4).setBehavior(0, SCRIPTED));
-    assertProposalPasses();
-    cluster.runUntilQuiescent(Duration.ofSeconds(5), TIMEOUT);
-    Adversary adversary = new Adversary(cluster.getNode(0).getProcess());
-    Message.Ballots ballots =
-        adversary.signSheet(
-            getEpoch().id(), new Sheet(Digest.ZERO, ChoiceVector.create(1, _ -> Choice.YES)));
-    filterMessages((_, _, _) -> true);
-    adversary.process().transmit(adversary.getPeerIds(), ballots);
-    adversary
-        .process()
-        .transmit(
-            adversary.getPeerIds(),
-            new Message.Claims(0, List.of(), List.of(ballots.sets().getFirst().set())));
-    advanceSeconds(20);
-    assertEquals(3, messageCounts.count(Message.Claims.class));
-  }
-
-  @Test
-  void aStreamedBlockWithAForgedProposalIsInvalid() {
-    startAtVersion4(createOptions(1, 10).setConfig(Configs.create(true)).setBehavior(0, SCRIPTED));
-    rotateLeaderUntil(node -> node.getIndex() == 0);
-    filterMessages((_, _, _) -> true);
-    Adversary adversary = new Adversary(cluster.getLeader().getProcess());
-    SignedProposal genuine =
-        client.createProposal(ProposalType.DISPATCH_RULE, "key", "1".repeat(8_000), LIFETIME);
-    SignedProposal forged =
-        new SignedProposal(
-            genuine.proposal(), PartForger.forgeProposal(adversary.process()).signature());
-    adversary.sendToLeader(new Message.InputSubmission(0, Inputs.ofProposals(List.of(forged))));
-    advanceSeconds(2);
-
-    assertTrue(messageCounts.contains(Message.Part.class));
-    assertTrue(
-        events.stream().anyMatch(event -> event.contains("its body holds an invalid signature")));
-    assertFalse(cluster.getInvariants().isOpened(forged.id()));
-  }
-
   /** Each record of the stopped node adds one ballot to each of 250 pages. */
   @Test
   void blocksWithoutAFinalizationStopTakingInputsOnceTheyRetainMuch() {
     int batchSize = 40;
-    startAtVersion4(createOptions(1, 4).setBehavior(0, SCRIPTED));
+    startTraced(createOptions(1, 4).setBehavior(0, SCRIPTED));
     cluster.getNode(0).crash();
     for (int pageIndex = 0; pageIndex < 250; pageIndex++) {
       List<SignedProposal> proposals =

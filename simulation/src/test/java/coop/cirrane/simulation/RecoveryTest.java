@@ -12,11 +12,10 @@ import coop.cirrane.consensus.protocol.Message.RecoveryReply;
 import coop.cirrane.consensus.protocol.Message.Vote;
 import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.core.ballot.Choice;
-import coop.cirrane.core.ballot.ChoiceVector;
-import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.simulation.byzantine.Adversary;
@@ -325,7 +324,7 @@ class RecoveryTest extends ClusterTest {
     rotateLeaderUntil(leader -> leader.getIndex() != 0);
     SimulatedNode node = cluster.getNode(0);
     SimulatedDisk image = node.getDisk().copy();
-    cluster.getNetwork().setFilter((_, _, message) -> !(message instanceof Message.Ballots));
+    cluster.getNetwork().setFilter((_, _, message) -> !(message instanceof Message.Records));
     SignedProposal proposal = submitProposal();
     advanceSeconds(2);
 
@@ -341,6 +340,13 @@ class RecoveryTest extends ClusterTest {
         cluster.getInvariants().isFaulty(node.getId()), "the node signed from its old journal");
   }
 
+  private void assertOneBallotWithoutBlame(SimulatedNode node) {
+    assertFalse(
+        cluster.getInvariants().isFaulty(node.getId()), "the node signed from its old journal");
+    assertEquals(1, listInputs(RangeRecord.class, 0).size());
+    assertEquals(List.of(), cluster.getInvariants().getOffenses());
+  }
+
   /** Node 0 is a follower and votes {@code choice[0]}. The others defer. */
   private void startWithOpenProposal(Choice[] choice) {
     start(
@@ -353,7 +359,7 @@ class RecoveryTest extends ClusterTest {
 
   @ParameterizedTest(name = "the peer answers after {0} ms")
   @ValueSource(ints = {0, 1_000, 4_000})
-  void aSheetThatOnlyAPeerHoldsExposesARollback(int replyDelayMs) {
+  void aRecordThatOnlyAPeerHoldsGetsARolledBackNodeNoBlame(int replyDelayMs) {
     Choice[] choice = {Choice.BLANK};
     startWithOpenProposal(choice);
     SimulatedNode node = cluster.getNode(0);
@@ -364,10 +370,10 @@ class RecoveryTest extends ClusterTest {
         .getNetwork()
         .setFilter(
             (sender, _, message) -> {
-              if (message instanceof Message.Ballots && choice[0] == Choice.YES) {
+              if (message instanceof Message.Records && choice[0] == Choice.YES) {
                 holder.execute(replica -> replica.onMessage(sender.getId(), message));
               }
-              return !(message instanceof Message.Ballots
+              return !(message instanceof Message.Records
                   || message instanceof Claims
                   || (message instanceof RecoveryReply
                       && sender.equals(holder)
@@ -383,11 +389,11 @@ class RecoveryTest extends ClusterTest {
     cluster.runUntilReady(TIMEOUT);
     advanceSeconds(10);
 
-    assertFalse(cluster.getInvariants().isFaulty(node.getId()), "the node signed a second choice");
+    assertOneBallotWithoutBlame(node);
   }
 
   @Test
-  void aSheetThatOnlyAnUnfinalizedBlockHoldsExposesARollback() {
+  void aRecordThatOnlyAnUnfinalizedBlockHoldsBindsARolledBackNode() {
     Choice[] choice = {Choice.BLANK};
     startWithOpenProposal(choice);
     SimulatedNode node = cluster.getNode(0);
@@ -410,21 +416,19 @@ class RecoveryTest extends ClusterTest {
     cluster.runUntilReady(TIMEOUT);
     advanceSeconds(10);
 
-    assertFalse(cluster.getInvariants().isFaulty(node.getId()), "the node signed a second choice");
+    assertOneBallotWithoutBlame(node);
   }
 
   @Test
-  void anExposedSheetOfTheWrongSizeDoesNotStopItsSigner() {
+  void anOwnRecordOfTheWrongSizeDoesNotStopItsSigner() {
     start(createOptions(1, 4).setBehavior(0, SCRIPTED).setVotePattern((_, _) -> Choice.BLANK));
-    submitProposal();
+    SignedProposal proposal = submitProposal();
     advanceSeconds(2);
     SimulatedNode node = cluster.getNode(0);
     Adversary adversary = new Adversary(node.getProcess());
-    Sheet sheet =
-        new Sheet(
-            cluster.getInvariants().getBlocks().getLast().hash(),
-            ChoiceVector.create(2, _ -> Choice.YES));
-    node.getProcess().transmit(adversary.getPeerIds(), adversary.signSheet(getEpoch().id(), sheet));
+    node.getProcess()
+        .transmit(
+            adversary.getPeerIds(), getForger(0).createMessage(forgeRecord(0, proposal, "yy")));
     advanceSeconds(1);
 
     node.crash();

@@ -66,7 +66,7 @@ class ReplayTest extends ClusterTest {
               } else if (message instanceof Message.ChainRequest && sender.equals(node)) {
                 awaitedPeers.add(receiver);
                 awaitedCounts.add(awaitedPeers.size());
-              } else if (message instanceof Message.Ballots && sender.equals(node)) {
+              } else if (message instanceof Message.Records && sender.equals(node)) {
                 ballotHeights.add(node.getHeadHeight());
               }
               return true;

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.RecoveryReply;
+import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.vote.Statement;
@@ -32,7 +33,7 @@ class ResumeTest extends ClusterTest {
 
   private boolean isLying;
   private SimulatedNode victim;
-  private Message rivalBlock;
+  private Message conflictingBlock;
 
   private final Behavior liar =
       new Behavior() {
@@ -59,7 +60,7 @@ class ResumeTest extends ClusterTest {
     rotateLeaderUntil(leader -> leader.getIndex() == 1);
     victim = cluster.getNode(0);
     Adversary leader = new Adversary(cluster.getNode(1).getProcess());
-    rivalBlock = createBlock(leader, 1);
+    conflictingBlock = createBlock(leader, 1);
     SimulatedDisk image = victim.getDisk().copy();
     List<Message> votes = new ArrayList<>();
     cluster
@@ -96,7 +97,7 @@ class ResumeTest extends ClusterTest {
   }
 
   private void assertVictimRejoins() {
-    cluster.getNode(1).getProcess().transmit(List.of(victim.getId()), rivalBlock);
+    cluster.getNode(1).getProcess().transmit(List.of(victim.getId()), conflictingBlock);
     cluster.getNetwork().heal();
     cluster.runUntilReady(TIMEOUT);
     assertProposalPasses();
@@ -104,13 +105,14 @@ class ResumeTest extends ClusterTest {
         cluster.getInvariants().isFaulty(victim.getId()), "the node signed from its old journal");
   }
 
-  /** Withholds the holder's answers until the wall time, and all rejoin records. */
+  /** Withholds the holder's answers until the wall time, and all fences. */
   private void delayHolderUntil(long answerTimeMs) {
     cluster
         .getNetwork()
         .setFilter(
             (sender, _, message) ->
-                !(message instanceof Message.Submission || message instanceof Message.Escalation)
+                !(message instanceof Message.InputSubmission
+                        || message instanceof Message.InputEscalation)
                     && !(message instanceof RecoveryReply
                         && sender.getIndex() == HOLDER_INDEX
                         && cluster.getWallTimeMs() < answerTimeMs));
@@ -143,7 +145,7 @@ class ResumeTest extends ClusterTest {
 
     assertTrue(cluster.getWallTimeMs() >= answerTimeMs);
     assertTrue(victim.getProcess().getReplica().findRecoveryStatus().isPresent());
-    cluster.getNode(1).getProcess().transmit(List.of(victim.getId()), rivalBlock);
+    cluster.getNode(1).getProcess().transmit(List.of(victim.getId()), conflictingBlock);
     advanceSeconds(1);
     cluster.getNetwork().heal();
     cluster.runUntilReady(TIMEOUT);
@@ -216,11 +218,11 @@ class ResumeTest extends ClusterTest {
     node.rollBackDisk(wipesDisk ? new SimulatedDisk() : node.getDisk());
     node.start();
     cluster.runUntil(
-        "the rejoin record is final",
+        "the fence is final",
         TIMEOUT,
         () ->
             node.getHeadHeight() == getCommittedHeight()
-                && !cluster.getInvariants().getBlocks().getLast().getBody().rejoins().isEmpty());
+                && cluster.getInvariants().getBlocks().getLast().hasPart(BodyPart.Fences.class));
     followers.getLast().crash();
     cluster.getNetwork().heal();
     assertProposalPasses();

@@ -149,7 +149,7 @@ class SigningGuardTest extends ClusterTest {
 
   private boolean hasHonestBallot() {
     return sentMessages.stream()
-        .anyMatch(sent -> sent.sender().isHonest() && sent.message() instanceof Message.Ballots);
+        .anyMatch(sent -> sent.sender().isHonest() && sent.message() instanceof Message.Records);
   }
 
   private long getCurrentWindow() {

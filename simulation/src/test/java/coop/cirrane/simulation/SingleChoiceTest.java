@@ -2,11 +2,9 @@ package coop.cirrane.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.ledger.OpenPosition;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * One batch holds a proposal that has passed with the yes of all four nodes, and an open one. From
+ * One page holds a proposal that has passed with the yes of all four nodes, and an open one. From
  * then on, the policies would vote no on the first.
  */
 class SingleChoiceTest extends ClusterTest {
@@ -26,10 +24,9 @@ class SingleChoiceTest extends ClusterTest {
   private final List<SignedProposal> askedProposals = new ArrayList<>();
   private SignedProposal passed;
   private SignedProposal open;
-  private OpenPosition openPosition;
 
   @BeforeEach
-  void passOneProposalOfABatch() {
+  void passOneProposalOfAPage() {
     start(
         createOptions(1, 4)
             .setVotePattern(
@@ -43,28 +40,24 @@ class SingleChoiceTest extends ClusterTest {
       policyChoices.put(open, Choice.BLANK);
       assertOutcome(Outcome.PASSED, passed);
       advanceSeconds(2);
-      openPosition =
-          cluster
-              .getNode(0)
-              .getProcess()
-              .getLedger()
-              .getFinalizedState()
-              .findOpenPosition(open.id())
-              .orElseThrow();
-    } while (!openPosition.openingHash().equals(getDecision(passed).openingHash()));
+
+    } while (!getPage(cluster.getNode(0), open)
+        .batch()
+        .openingHash()
+        .equals(getDecision(passed).openingHash()));
     policyChoices.put(passed, Choice.NO);
     askedProposals.clear();
   }
 
   static void restartAfterTwoEpochs() {
     var test = new SingleChoiceTest();
-    test.passOneProposalOfABatch();
+    test.passOneProposalOfAPage();
     test.restartAfterEpochs(2);
   }
 
   static void loseJournal() {
     var test = new SingleChoiceTest();
-    test.passOneProposalOfABatch();
+    test.passOneProposalOfAPage();
     test.loseJournalBetweenEpochs();
   }
 
@@ -82,8 +75,8 @@ class SingleChoiceTest extends ClusterTest {
     advanceSeconds(3);
   }
 
-  /** Passes the open proposal, and lets its batch close, which makes late records due. */
-  private void closeBatch() {
+  /** Passes the open proposal, and lets its page become cold. */
+  private void passOpenProposal() {
     policyChoices.put(open, Choice.YES);
     cluster.getNodes().forEach(SimulatedNode::reevaluateBallots);
     assertOutcome(Outcome.PASSED, open);
@@ -104,12 +97,12 @@ class SingleChoiceTest extends ClusterTest {
     }
     restartNodes(cluster.getNodes());
     changeEpoch();
-    closeBatch();
+    passOpenProposal();
     assertEquals(-1, askedProposals.indexOf(passed));
   }
 
   @Test
-  void aNodeThatLostItsJournalChoosesAgainOnlyOnOpenProposals() {
+  void aNodeThatLostItsJournalChoosesAgainOnlyWhereItsTallyIsBlank() {
     loseJournalBetweenEpochs();
   }
 
@@ -120,33 +113,22 @@ class SingleChoiceTest extends ClusterTest {
     changeEpoch();
     restartNodes(cluster.getNodes(1));
     cluster.getNode(2).crash(); // The open proposal now needs node 1.
-    closeBatch();
+    passOpenProposal();
     assertEquals(-1, askedProposals.indexOf(passed));
   }
 
   @Test
-  void aDeliveredChoiceThatContradictsTheJournalIsDropped() {
+  void aDeliveredChoiceThatContradictsTheTallyIsDropped() {
     changeEpoch();
     SimulatedNode node = cluster.getNode(1);
     node.crash();
-    closeBatch();
+    passOpenProposal();
     node.start();
     cluster.runUntilReady(TIMEOUT);
-    DeferredChoice choice =
-        new DeferredChoice(
-            passed.id(),
-            openPosition.openingHash(),
-            getDecision(passed).position(),
-            passed.proposal().deadlineMs(),
-            Choice.NO);
-    node.execute(replica -> replica.castBallots(List.of(choice)));
     advanceSeconds(3);
-    assertEquals(
-        0,
-        cluster.getInvariants().getBlocks().stream()
-            .flatMap(block -> block.getBody().lateBallots().stream())
-            .flatMap(record -> record.items().stream())
-            .filter(item -> item.proposalId().equals(passed.id()))
-            .count());
+    int signedCount = node.getProcess().getSignedRecordCount();
+    node.castChoice(passed, Choice.NO);
+    advanceSeconds(3);
+    assertEquals(signedCount, node.getProcess().getSignedRecordCount());
   }
 }

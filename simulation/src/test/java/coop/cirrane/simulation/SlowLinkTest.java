@@ -2,9 +2,7 @@ package coop.cirrane.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.core.ballot.Choice;
-import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -108,16 +106,7 @@ class SlowLinkTest extends ClusterTest {
                         LIFETIME),
                 0)
             .subList(0, 5)) {
-      Entry.Decision decision = getDecision(proposal);
-      var choice =
-          new DeferredChoice(
-              proposal.id(),
-              decision.openingHash(),
-              decision.position(),
-              proposal.proposal().deadlineMs(),
-              Choice.NO);
-      cluster.getInvariants().onPolicyChoice(node, proposal, Choice.NO);
-      node.execute(replica -> replica.castBallots(List.of(choice)));
+      node.castChoice(proposal, Choice.NO);
       runLoad(5_000);
       recordedCount +=
           cluster.getInvariants().isBallotRecorded(node.getId(), proposal.id()) ? 1 : 0;

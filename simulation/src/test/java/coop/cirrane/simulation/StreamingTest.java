@@ -8,16 +8,16 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
 import coop.cirrane.consensus.protocol.BlockPart;
+import coop.cirrane.consensus.protocol.BodySegment;
+import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.PartId;
-import coop.cirrane.consensus.protocol.StreamedInputs;
 import coop.cirrane.core.Limits;
-import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.block.Block;
-import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.byzantine.PartForger;
@@ -138,17 +138,21 @@ class StreamingTest extends ClusterTest {
   }
 
   @Test
-  void proposalsAndBallotSetsLeaveBeforeTheirBlockIsBuilt() {
+  void proposalsAndRecordsLeaveBeforeTheirBlockIsBuilt() {
     start(
         createOptions(1, 20)
             .setVotePattern(VotePattern.INDEPENDENT)
             .setConfig(Configs.create(true, 4, 16, 256)));
     Map<Object, Long> sentMsByInput = new HashMap<>();
+    Map<Long, Long> builtMsByView = new HashMap<>();
     countMessages(
         (_, _, message) -> {
           if (message instanceof Message.Part sent && isInputPart(sent)) {
-            StreamedInputs.listInputs(ByteReader.decode(sent.part().payload(), BlockBody::read))
+            ByteReader.decode(sent.part().payload(), BodySegment::read).parts().stream()
+                .flatMap(part -> part.inputs().stream())
                 .forEach(input -> sentMsByInput.putIfAbsent(input, cluster.getWallTimeMs()));
+          } else if (message instanceof Message.Part sent) {
+            builtMsByView.putIfAbsent(sent.part().id().view(), cluster.getWallTimeMs());
           }
           return true;
         });
@@ -161,13 +165,15 @@ class StreamingTest extends ClusterTest {
     Multiset<Class<?>> earlyCounts = HashMultiset.create();
     Multiset<Class<?>> totalCounts = HashMultiset.create();
     for (Block block : cluster.getInvariants().getBlocks()) {
-      for (Object input : StreamedInputs.listInputs(block.getBody())) {
+      for (Object input :
+          block.getParts().stream().flatMap(part -> part.inputs().stream()).toList()) {
         long sentMs = sentMsByInput.getOrDefault(input, Long.MAX_VALUE);
-        earlyCounts.add(input.getClass(), sentMs < block.header().timestampMs() ? 1 : 0);
+        earlyCounts.add(
+            input.getClass(), sentMs < builtMsByView.getOrDefault(block.view(), 0L) - 5 ? 1 : 0);
         totalCounts.add(input.getClass());
       }
     }
-    for (Class<?> type : List.of(SignedProposal.class, BallotSet.class)) {
+    for (Class<?> type : List.of(SignedProposal.class, RangeRecord.class)) {
       assertTrue(
           4 * earlyCounts.count(type) > totalCounts.count(type),
           earlyCounts + " of " + totalCounts);
@@ -219,7 +225,7 @@ class StreamingTest extends ClusterTest {
                 replica ->
                     replica.onMessage(
                         getFollowers().getFirst().getId(),
-                        new Message.Submission(0, BlockBody.ofProposals(proposals))));
+                        new Message.InputSubmission(0, Inputs.ofProposals(proposals))));
     SignedProposal early =
         client.createProposal(
             ProposalType.DISPATCH_RULE,
@@ -340,7 +346,7 @@ class StreamingTest extends ClusterTest {
     SignedProposal forged =
         new SignedProposal(
             genuine.proposal(), PartForger.forgeProposal(adversary.process()).signature());
-    adversary.sendToLeader(new Message.Submission(0, BlockBody.ofProposals(List.of(forged))));
+    adversary.sendToLeader(new Message.InputSubmission(0, Inputs.ofProposals(List.of(forged))));
     advanceSeconds(2);
 
     assertTrue(messageCounts.contains(Message.Part.class));
@@ -356,7 +362,7 @@ class StreamingTest extends ClusterTest {
     countMessages((_, _, _) -> true);
     for (int index = 0; index < 4; index++) {
       PartId id = new PartId(adversary.getStatus().view(), index);
-      BlockPart part = PartForger.signPart(adversary, id, BlockBody.EMPTY.encode());
+      BlockPart part = PartForger.signPart(adversary, id, new byte[1]);
       adversary.process().transmit(adversary.getPeerIds(), new Message.Part(0, part, List.of(), 0));
     }
     cluster.advanceTime(Duration.ofMillis(100));

@@ -91,7 +91,7 @@ class SubmissionQueueTest extends ClusterTest {
 
     List<Digest> openedIds =
         cluster.getInvariants().getBlocks().stream()
-            .flatMap(block -> block.getBody().proposals().stream())
+            .flatMap(block -> block.listProposals().stream())
             .map(SignedProposal::id)
             .toList();
     assertEquals(proposals.size(), openedIds.size());
@@ -108,8 +108,8 @@ class SubmissionQueueTest extends ClusterTest {
         .getNetwork()
         .setFilter(
             (_, _, message) -> {
-              if (message instanceof Message.Submission submission) {
-                sentProposals.addAll(submission.items().proposals());
+              if (message instanceof Message.InputSubmission submission) {
+                sentProposals.addAll(submission.inputs().proposals());
               }
               return false;
             });
@@ -208,7 +208,7 @@ class SubmissionQueueTest extends ClusterTest {
         .getNetwork()
         .setFilter(
             (sender, receiver, message) -> {
-              if (receiver.equals(leader) && message instanceof Message.Submission) {
+              if (receiver.equals(leader) && message instanceof Message.InputSubmission) {
                 sendTimesMs.add(cluster.getWallTimeMs());
               }
               return !sender.equals(node);
@@ -231,7 +231,7 @@ class SubmissionQueueTest extends ClusterTest {
 
     List<String> values =
         cluster.getInvariants().getBlocks().stream()
-            .flatMap(block -> block.getBody().proposals().stream())
+            .flatMap(block -> block.listProposals().stream())
             .map(signed -> signed.proposal().value())
             .toList();
     assertEquals(6_001, values.size());

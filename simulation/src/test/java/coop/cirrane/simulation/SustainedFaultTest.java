@@ -57,7 +57,7 @@ class SustainedFaultTest extends ClusterTest {
     cluster
         .getNetwork()
         .setFilter(
-            (sender, _, message) -> !(sender.equals(node) && message instanceof Message.Ballots));
+            (sender, _, message) -> !(sender.equals(node) && message instanceof Message.Records));
     submitFor(Duration.ofSeconds(2), ProposalType.DISPATCH_RULE, 40);
     cluster.getNetwork().heal();
     submitFor(Duration.ofSeconds(3), ProposalType.DISPATCH_RULE, 40);

@@ -109,13 +109,13 @@ class ThresholdTest extends ClusterTest {
 
   @Test
   void aBallotHiddenFromTheLeaderDoesNotBlockAnExpiry() {
-    Behavior hidesSheets =
+    Behavior hidesRecords =
         new Behavior() {
           @Override
           public void send(NodeProcess process, List<String> peerIds, Message message) {
             String leaderId = process.getReplica().getStatus().leaderId();
             process.transmit(
-                message instanceof Message.Ballots
+                message instanceof Message.Records
                     ? new Adversary(process)
                         .getPeerIds().stream().filter(peerId -> !peerId.equals(leaderId)).toList()
                     : peerIds,
@@ -124,7 +124,7 @@ class ThresholdTest extends ClusterTest {
         };
     start(
         new ClusterOptions(1, List.of(1, 30, 30, 30, 30))
-            .setBehavior(0, hidesSheets)
+            .setBehavior(0, hidesRecords)
             .setVotePattern((nodeIndex, _) -> nodeIndex == 0 ? Choice.YES : Choice.BLANK));
     assertOutcome(
         Outcome.EXPIRED, client.submit(ProposalType.DISPATCH_RULE, Duration.ofSeconds(3)));

@@ -6,35 +6,45 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Collections2;
+import com.google.common.collect.Maps;
 import coop.cirrane.consensus.ReplicaStatus;
-import coop.cirrane.consensus.protocol.Message.BlockProposal;
-import coop.cirrane.consensus.protocol.Message.Vote;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.Ledger;
+import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.execution.StateMachine;
 import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.cluster.ClusterOptions;
+import coop.cirrane.simulation.cluster.ReleasedHistory;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import coop.cirrane.simulation.scenario.RandomScenario;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The upgrade from rules version 1, and the rolling upgrades after it. */
-class UpgradeTest extends ClusterTest {
+/** The upgrade of a ledger of rules versions 1 to 3 by the signed consent of its nodes. */
+class UpgradeTest extends CastingClusterTest {
+  private ReleasedHistory history;
+
   static Collection<List<Integer>> listOrders() {
     return Collections2.permutations(List.of(0, 1, 2, 3));
   }
@@ -44,33 +54,84 @@ class UpgradeTest extends ClusterTest {
     return LongStream.range(0, Long.getLong("cirrane.upgradeSeeds", 40));
   }
 
-  private static void install(SimulatedNode node, int rulesVersion) {
-    node.installRelease(rulesVersion);
-    node.start();
+  private void createLedger(ClusterOptions options, int rulesVersion) {
+    create(options.setRulesVersion(rulesVersion));
+    history = new ReleasedHistory(cluster);
+  }
+
+  private List<SignedProposal> createProposals(int count) {
+    return Stream.generate(
+            () -> client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME))
+        .limit(count)
+        .toList();
+  }
+
+  private Map<SimulatedNode, ChoiceVector> createChoices(String choices, int... nodeIndexes) {
+    return Maps.toMap(cluster.getNodes(nodeIndexes), _ -> TestNetwork.parseChoices(choices));
   }
 
   private void upgradeAllNodes() {
-    cluster.getNodes().forEach(node -> install(node, RulesVersion.SECOND));
-    cluster.runUntil("rules version 2", TIMEOUT, () -> !getEpoch().isVersion1());
+    cluster.getNodes().forEach(SimulatedNode::start);
+    runUntilUpgraded();
+  }
+
+  private void runUntilUpgraded() {
+    cluster.runUntil(
+        "the upgrade", TIMEOUT, () -> getEpoch().rulesVersion() == RulesVersion.LATEST);
+  }
+
+  @ParameterizedTest(name = "rulesVersion={0}")
+  @ValueSource(ints = {1, 2, 3})
+  void needsTheHighestThresholdAndCarriesJournaledChoices(int rulesVersion) {
+    createLedger(createChoiceOptions(7), rulesVersion);
+    List<SignedProposal> proposals = new ArrayList<>();
+    for (int count = 0; count < 4; count++) {
+      List<SignedProposal> batch = createProposals(3);
+      Digest openingHash = history.openBatch(batch);
+      history.recordChoices(openingHash, createChoices("nnn", 0));
+      history.recordChoices(openingHash, createChoices("yyy", 1));
+      history.signChoices(cluster.getNode(2), openingHash, TestNetwork.parseChoices("yyy"));
+      proposals.addAll(batch);
+    }
+    setChoice(Choice.NO, 1, 2);
+    cluster.getNodes(0, 1, 2, 3, 4).forEach(SimulatedNode::start);
+    advanceSeconds(20);
+    assertEquals(rulesVersion, getEpoch().rulesVersion());
+
+    cluster.getNode(5).start();
+    runUntilUpgraded();
+    proposals.forEach(proposal -> assertOutcome(Outcome.PASSED, proposal));
+    assertRecorded(Choice.NO, cluster.getNode(0), proposals);
+
+    setChoice(Choice.ABSTAIN, 6);
+    cluster.getNode(6).wipeDisk();
+    cluster.getNode(6).start();
+    assertRecorded(Choice.ABSTAIN, cluster.getNode(6), proposals);
+    setChoice(Choice.YES, 1, 2);
+    assertProposalPasses();
   }
 
   @ParameterizedTest(name = "order={0}")
   @MethodSource("listOrders")
   void upgradesUnderLoadInEveryOrder(List<Integer> order) {
-    start(new ClusterOptions(order.hashCode(), List.of(30, 28, 22, 20)).startAtVersion1());
+    createLedger(
+        new ClusterOptions(order.hashCode(), List.of(30, 28, 22, 20)), 1 + order.getFirst() % 3);
+    history.recordChoices(history.openBatch(createProposals(2)), createChoices("yy", 0, 1));
+    history.setStage(ReleasedHistory.Stage.FINALIZABLE);
+    history.openBatch(createProposals(2));
     long upgradedWeight = 0;
     for (int index : order) {
       for (int count = 0; count < 40; count++) {
         submitProposal();
         cluster.advanceTime(Duration.ofMillis(15));
       }
-      assertTrue(getEpoch().isVersion1() || upgradedWeight > 66);
-      install(cluster.getNode(index), RulesVersion.SECOND);
+      assertTrue(getEpoch().rulesVersion() < RulesVersion.LATEST || upgradedWeight >= 80);
+      cluster.getNode(index).start();
       upgradedWeight += getEpoch().snapshot().getWeight(index);
     }
     client.waitUntilSettled(TIMEOUT);
     client.getProposals().forEach(proposal -> assertOutcome(Outcome.PASSED, proposal));
-    assertEquals(RulesVersion.SECOND, getEpoch().rulesVersion());
+    assertEquals(RulesVersion.LATEST, getEpoch().rulesVersion());
     cluster.runUntilReady(TIMEOUT);
   }
 
@@ -78,137 +139,111 @@ class UpgradeTest extends ClusterTest {
   @MethodSource("listSeeds")
   void upgradeWithRandomFaultsBreaksNoInvariant(long seed) {
     RandomScenario scenario = new RandomScenario(seed);
-    scenario.startAtVersion1();
+    scenario.startBeforeUpgrade(1 + (int) (seed % 3));
     assertDoesNotThrow(scenario::run, scenario.describeFaults());
   }
 
-  @Test
-  void extendsANotarizedVersion1BlockThatWasNeverFinalized() {
-    start(createOptions(1, 4).startAtVersion1());
-    cluster.getNetwork().setFilter((_, _, message) -> !carries(message, VoteKind.FINALIZE));
-    long height = getCommittedHeight();
-    SignedProposal proposal = submitProposal();
-    advanceSeconds(2);
-    assertEquals(height, getCommittedHeight());
-    cluster.getNodes().forEach(SimulatedNode::losePower);
-    cluster.getNetwork().heal();
-    upgradeAllNodes();
+  @ParameterizedTest(name = "rulesVersion={0}")
+  @ValueSource(ints = {1, 2, 3})
+  void extendsANotarizedBlockThatWasNeverFinalized(int rulesVersion) {
+    createLedger(createOptions(1, 4), rulesVersion);
+    history.addEmptyBlock();
+    history.setStage(ReleasedHistory.Stage.FINALIZABLE);
+    List<SignedProposal> proposals = createProposals(1);
+    Digest openingHash = history.openBatch(proposals);
+    assertEquals(1, getCommittedHeight());
 
-    List<Block> blocks = cluster.getInvariants().getBlocks();
-    assertEquals(List.of(proposal), blocks.get((int) height).getBody().proposals());
-    assertEquals(0, blocks.get((int) height).header().epoch());
-    assertOutcome(Outcome.PASSED, proposal);
+    upgradeAllNodes();
+    assertEquals(openingHash, cluster.getInvariants().getBlocks().get(1).hash());
+    assertOutcome(Outcome.PASSED, proposals.getFirst());
   }
 
-  @Test
-  void closesANotarizedVersion1BoundaryWithATailAndThenUpgrades() {
-    start(createOptions(1, 4).startAtVersion1());
-    Set<Digest> closingHashes = new HashSet<>();
-    cluster
-        .getNetwork()
-        .setFilter(
-            (_, _, message) -> {
-              if (message instanceof BlockProposal proposal
-                  && proposal.block().block().header().closesEpoch()) {
-                closingHashes.add(proposal.block().block().hash());
-              }
-              return !(message instanceof Vote vote
-                  && carries(vote, VoteKind.FINALIZE)
-                  && closingHashes.contains(vote.statement().blockHash()));
-            });
-    client.submitWeightChange(cluster.getNode(0), 11, LIFETIME);
-    advanceSeconds(3);
-    assertFalse(closingHashes.isEmpty());
-    cluster.getNodes().forEach(SimulatedNode::losePower);
-    cluster.getNetwork().heal();
-    upgradeAllNodes();
+  @ParameterizedTest(name = "rulesVersion={0} {1}")
+  @CsvSource({
+    "1, NOTARIZED",
+    "1, FINALIZABLE",
+    "1, COMMITTED",
+    "3, NOTARIZED",
+    "3, FINALIZABLE",
+    "3, COMMITTED"
+  })
+  void appliesAWeightChangeWhoseBoundaryTheEarlierReleaseHasProposed(
+      int rulesVersion, ReleasedHistory.Stage stage) {
+    createLedger(createOptions(1, 4), rulesVersion);
+    List<SignedProposal> proposals = createProposals(1);
+    history.openBatch(proposals);
+    Digest openingHash =
+        history.openBatch(
+            List.of(client.createProposal(ProposalType.WEIGHT_CHANGE, "n0000", "11", LIFETIME)));
+    history.setStage(
+        stage == ReleasedHistory.Stage.COMMITTED ? stage : ReleasedHistory.Stage.FINALIZABLE);
+    history.recordChoices(openingHash, createChoices("y", 0, 1, 2, 3));
+    history.setStage(stage);
+    history.addEmptyBlock();
 
-    assertEquals(2, getEpoch().number());
+    upgradeAllNodes();
+    assertOutcome(Outcome.PASSED, proposals.getFirst());
     assertEquals(11, getEpoch().snapshot().getWeight(0));
     assertProposalPasses();
   }
 
-  @Test
-  void upgradedNodesVoteForNoOrdinaryVersion1Block() {
-    start(createOptions(1, 4).setBehavior(0, SCRIPTED).startAtVersion1());
+  @ParameterizedTest(name = "rulesVersion={0}")
+  @ValueSource(ints = {1, 2, 3})
+  void nodesVoteForNoOrdinaryBlockOfAnEarlierVersion(int rulesVersion) {
+    createLedger(createOptions(1, 4).setBehavior(0, SCRIPTED), rulesVersion);
+    history.addEmptyBlock();
     SimulatedNode faulty = cluster.getNode(0);
-    Set<Digest> offeredHashes = new HashSet<>();
     Set<Digest> votedHashes = new HashSet<>();
     cluster
         .getNetwork()
         .setFilter(
             (sender, _, message) -> {
-              if (message instanceof Vote vote && sender.isHonest()) {
+              if (message instanceof Message.Vote vote && sender.isHonest()) {
                 votedHashes.add(vote.statement().blockHash());
               }
-              return !(message instanceof BlockProposal proposal)
-                  || offeredHashes.contains(proposal.block().block().hash());
+              return !(message instanceof Message.Consent);
             });
-    cluster.getNodes().forEach(node -> install(node, RulesVersion.SECOND));
+    cluster.getNodes().forEach(SimulatedNode::start);
     cluster.runUntilReady(TIMEOUT);
-    long window = cluster.getNewestStatus().view() / 32;
-    cluster.runUntil(
-        "the faulty node leads a new window",
-        TIMEOUT.multipliedBy(10),
-        () ->
-            cluster.getNodes().stream()
-                .map(SimulatedNode::getStatus)
-                .allMatch(
-                    status ->
-                        status.leaderId().equals(faulty.getId()) && status.view() / 32 > window));
-
+    rotateLeaderUntil(leader -> leader.isHonest());
+    rotateLeaderUntil(leader -> !leader.isHonest());
     Ledger old =
         new StateMachine(
-            cluster.getGenesis(),
-            cluster.getScheme(),
-            faulty.getDisk().getStore(),
-            RulesVersion.FIRST);
+            cluster.getGenesis(), cluster.getScheme(), faulty.getDisk().getStore(), rulesVersion);
     BlockBuilder builder =
         old.startBlock(
             old.getFinalizedState(), faulty.getStatus().view(), 0, cluster.getWallTimeMs());
-    assertTrue(
-        builder.addProposal(
-            client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME)));
+    assertTrue(builder.addProposal(createProposals(1).getFirst()));
     Block block = builder.build().block();
-    offeredHashes.add(block.hash());
     Adversary adversary = new Adversary(faulty.getProcess());
     faulty.getProcess().transmit(adversary.getPeerIds(), adversary.signBlock(block, List.of()));
     advanceSeconds(2);
     assertFalse(votedHashes.contains(block.hash()));
 
     cluster.getNetwork().heal();
-    cluster.runUntil("rules version 2", TIMEOUT, () -> !getEpoch().isVersion1());
+    runUntilUpgraded();
   }
 
   @Test
-  void aNodeWithoutAnActivatedVersionStopsAndReturnsAfterItsUpgrade() {
-    start(createOptions(1, 7).setRulesVersion(RulesVersion.LATEST));
+  void aNodeStopsBeforeARulesVersionThatItLacks() {
+    startCluster(7);
     int nextVersion = RulesVersion.LATEST + 1;
-    SimulatedNode leftBehind = cluster.getNode(6);
-    for (SimulatedNode node : cluster.getNodes().subList(0, 6)) {
-      install(node, nextVersion);
-      assertProposalPasses();
-      cluster.runUntilReady(TIMEOUT);
-    }
-    assertEquals(RulesVersion.LATEST, getEpoch().rulesVersion());
     String value = "{\"rules_version\":" + nextVersion + "}";
     assertOutcome(
         Outcome.PASSED,
         client.submit(ProposalType.CHARTER_CHANGE, "rules_version", value, LIFETIME));
     runUntilEpoch(1);
     assertEquals(nextVersion, getEpoch().rulesVersion());
-
+    SimulatedNode node = cluster.getNode(6);
     for (int startCount = 0; startCount < 2; startCount++) {
       advanceSeconds(2);
-      assertEquals(ReplicaStatus.Phase.HALTED, leftBehind.getStatus().phase());
-      long writeCount = leftBehind.getDisk().getWriteCount();
-      assertProposalPasses();
-      assertEquals(writeCount, leftBehind.getDisk().getWriteCount());
-      install(leftBehind, RulesVersion.LATEST);
+      assertEquals(ReplicaStatus.Phase.HALTED, node.getStatus().phase());
+      long writeCount = node.getDisk().getWriteCount();
+      submitProposal();
+      advanceSeconds(5);
+      assertEquals(writeCount, node.getDisk().getWriteCount());
+      node.crash();
+      node.start();
     }
-    install(leftBehind, nextVersion);
-    cluster.runUntilReady(TIMEOUT);
-    cluster.getNodes(0, 1).forEach(SimulatedNode::crash);
-    assertProposalPasses();
   }
 }

@@ -3,23 +3,15 @@ package coop.cirrane.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.ballot.Choice;
-import coop.cirrane.core.block.BlockBody;
-import coop.cirrane.core.block.Rejoin;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
-import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.ledger.state.EpochRequests;
 import coop.cirrane.simulation.byzantine.Adversary;
-import coop.cirrane.simulation.cluster.SimulatedNode;
+import coop.cirrane.simulation.byzantine.Flood;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,14 +25,10 @@ class WipedVoterTest extends ClusterTest {
 
   @BeforeEach
   void openProposal() {
-    openProposal(RulesVersion.SECOND);
-  }
 
-  private void openProposal(int rulesVersion) {
     Arrays.setAll(choices, index -> index >= 1 && index <= 4 ? Choice.YES : Choice.BLANK);
     start(
         createOptions(1, 7)
-            .setRulesVersion(rulesVersion)
             .setBehavior(6, SCRIPTED)
             .setVotePattern(
                 (index, signed) ->
@@ -60,16 +48,16 @@ class WipedVoterTest extends ClusterTest {
   }
 
   @Test
-  void aWipedNodeVotesInANewEpochInWhichTheEarlierBallotsCountAgain() {
+  void aWipedNodeVotesInTheSameEpoch() {
     choices[0] = Choice.YES;
     wipeNode(0);
     assertOutcome(Outcome.PASSED, proposal);
-    assertEquals(1, getEpoch().number());
+    assertEquals(0, getEpoch().number());
     assertEquals(50, getDecision(proposal).yesWeight());
   }
 
   @Test
-  void aWipedNodeWithoutANewChoiceRequestsNoEpoch() {
+  void wipedNodesEndNoEpoch() {
     wipeNode(0);
     wipeNode(1);
     advanceSeconds(60);
@@ -77,25 +65,19 @@ class WipedVoterTest extends ClusterTest {
   }
 
   @Test
-  void theBallotsOfAWipedNodeAndOfAnAbsentNodeSurviveTheBoundary() {
+  void theBallotsOfAWipedNodeAndOfAnAbsentNodeSurviveABoundary() {
     wipeNode(1);
-    SimulatedNode absentNode = cluster.getNode(2);
-    absentNode.crash();
-    choices[0] = Choice.YES;
-    cluster.getNode(0).wipeDisk();
-    cluster.getNode(0).start();
+    cluster.getNode(2).crash();
+    client.submitWeightChange(cluster.getNode(5), 9, LIFETIME);
     runUntilEpoch(1);
-    advanceSeconds(5);
-    absentNode.start();
+    choices[0] = Choice.YES;
+    wipeNode(0);
     assertOutcome(Outcome.PASSED, proposal);
   }
 
-  /** The wiped node learns its recorded yes from the tally, which the boundary empties. */
   @ParameterizedTest(name = "missesBoundary={0}")
   @ValueSource(booleans = {false, true})
-  @Tag("known-issue")
-  void knownIssueAWipedNodeThatIsDownAtABoundaryForgetsItsRecordedVote(boolean missesBoundary) {
-    openProposal(RulesVersion.THIRD);
+  void aWipedNodeKeepsItsRecordedVoteAcrossABoundary(boolean missesBoundary) {
     wipeNode(1);
     if (missesBoundary) {
       cluster.getNode(1).crash();
@@ -108,81 +90,40 @@ class WipedVoterTest extends ClusterTest {
     cluster.runUntilReady(TIMEOUT);
     choices[0] = Choice.YES;
     cluster.getNode(0).reevaluateBallots();
-    advanceSeconds(60);
-    assertEquals(
-        missesBoundary ? Optional.empty() : Optional.of(Outcome.PASSED),
-        client.findOutcome(proposal),
-        "once this bug is fixed, expect that it passes in both cases");
+    assertOutcome(Outcome.PASSED, proposal);
   }
 
-  private void exhaustEpochRequests() {
+  /** The faulty node submits a valid fence every 100 ms from now on. */
+  private void startFenceFlood() {
     Adversary adversary = new Adversary(cluster.getNode(6).getProcess());
-    for (int count = 0; count < 60; count++) {
-      byte[] message = Rejoin.toSignedBytes(adversary.getEpoch().id(), Rejoin.EPOCH_REQUEST_NONCE);
-      Rejoin request =
-          new Rejoin(
-              6, Rejoin.EPOCH_REQUEST_NONCE, adversary.process().getKeys().ed25519().sign(message));
-      adversary.sendToLeader(
-          new Message.Submission(
-              adversary.getEpoch().number(),
-              BlockBody.ofOtherInputs(List.of(), List.of(), List.of(request))));
-      advanceSeconds(1);
+    adversary.repeat(100, () -> adversary.sendToLeader(Flood.FENCES.createMessage(adversary)));
+    advanceSeconds(60);
+  }
+
+  @Test
+  void aNodeVotesWithinSecondsOfEachWipeWhileAFaultyNodeFloodsFences() {
+    startFenceFlood();
+    for (int count = 0; count < 6; count++) {
+      choices[0] = Choice.YES;
+      cluster.getNode(0).wipeDisk();
+      cluster.getNode(0).start();
+      assertEquals(Outcome.PASSED, client.waitForOutcome(proposal, Duration.ofSeconds(5)));
+      cluster.runUntilReady(TIMEOUT);
+      Arrays.setAll(choices, index -> index >= 1 && index <= 4 ? Choice.YES : Choice.BLANK);
+      proposal = client.submit(ProposalType.DISPATCH_RULE, Duration.ofMinutes(12));
+      advanceSeconds(3);
     }
   }
 
-  private void passProposalWithReservedRequest() {
-    openProposal(RulesVersion.THIRD);
-    exhaustEpochRequests();
-    choices[0] = Choice.YES;
-    wipeNode(0);
-    assertEquals(Outcome.PASSED, client.waitForOutcome(proposal, Duration.ofMinutes(6)));
-  }
-
   @Test
-  void aWipedNodeGetsAnEpochAfterAFaultyNodeHasUsedAllThatItCan() {
-    passProposalWithReservedRequest();
-    assertEquals(EpochRequests.BURST_COUNT + 2, getEpoch().number());
-  }
-
-  @Test
-  void knownIssueANodeThatIsWipedAgainWaitsForTheSharedEpochRequests() {
-    passProposalWithReservedRequest();
-    Arrays.setAll(choices, index -> index >= 1 && index <= 4 ? Choice.YES : Choice.BLANK);
-    proposal = client.submit(ProposalType.DISPATCH_RULE, Duration.ofMinutes(12));
-    advanceSeconds(3);
-    choices[0] = Choice.YES;
-    wipeNode(0);
-    assertEquals(
-        Outcome.EXPIRED,
-        client.waitForOutcome(proposal, Duration.ofMinutes(13)),
-        "once this bug is fixed, expect PASSED");
-  }
-
-  @Test
-  void aFaultyNodeGetsFewEpochsAndVoidsNoBallot() {
-    exhaustEpochRequests();
-    assertEquals(EpochRequests.BURST_COUNT, getEpoch().number());
+  void aFaultyNodesFencesCauseFewBlocksAndVoidNoBallot() {
+    startFenceFlood();
+    assertEquals(0, getEpoch().number());
     assertTrue(getCommittedHeight() < 30, "height " + getCommittedHeight());
 
     choices[0] = Choice.YES;
     cluster.getNode(0).crash();
     cluster.getNode(0).start();
-    assertOutcome(Outcome.PASSED, proposal);
-  }
-
-  @Test
-  void aNodeWithoutAnEpochRequestVotesOnNewProposalsAndKeepsItsChoiceForTheNextBoundary() {
-    exhaustEpochRequests();
-    choices[0] = Choice.YES;
-    wipeNode(0);
-    advanceSeconds(30);
-    assertTrue(client.findOutcome(proposal).isEmpty());
-
-    // A new proposal needs all five nodes.
-    Arrays.fill(choices, 0, 5, Choice.YES);
-    assertProposalPasses();
-    Arrays.fill(choices, Choice.BLANK);
-    client.submitWeightChange(cluster.getNode(1), 11, LIFETIME);
     assertOutcome(Outcome.PASSED, proposal);
   }
 }

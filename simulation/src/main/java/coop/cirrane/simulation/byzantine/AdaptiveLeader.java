@@ -1,18 +1,16 @@
 package coop.cirrane.simulation.byzantine;
 
 import coop.cirrane.consensus.ReplicaStatus;
+import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.BlockProposal;
 import coop.cirrane.consensus.protocol.Message.Status;
-import coop.cirrane.consensus.protocol.Message.Submission;
-import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.signing.SigningRequest.SignVote;
 import coop.cirrane.core.block.Block;
-import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.Views;
@@ -64,7 +62,7 @@ public final class AdaptiveLeader implements Behavior {
     ESCALATED_INPUTS,
     /** Those, and all other inputs of the heavy nodes. */
     HEAVY_NODES_INPUTS,
-    /** Its own ballots, one position per set. */
+    /** Its own ballots, one position per record. */
     FRAGMENTS,
     /** A proposal of its own, in blocks whose ancestor it withholds. */
     ORPHANS
@@ -121,8 +119,8 @@ public final class AdaptiveLeader implements Behavior {
   private final Function<Adversary, Strategy> selectStrategy;
   private final BlockForger forger = new BlockForger();
   private final Deque<SignedProposal> proposals = new ArrayDeque<>();
-  private final List<BlockBody> inputs = new ArrayList<>();
-  private final List<RangeRecord> records = new ArrayList<>();
+  private final List<Inputs> inputs = new ArrayList<>();
+
   private Strategy strategy = new Strategy(Pace.FAST, Content.NOTHING, 0, LastBlock.ALL_NODES, 0);
   private EpochView view = new EpochView(0, Views.BASE_VIEW);
   private @Nullable Block lastBlock;
@@ -177,7 +175,7 @@ public final class AdaptiveLeader implements Behavior {
     if (isNewWindow) {
       lastBlock = null;
       inputs.clear();
-      records.clear();
+
       if (adversary.isLeader()) {
         strategy = selectStrategy.apply(adversary);
         omittedNodes = adversary.selectLightNodes(OMITTED_PERCENT);
@@ -229,12 +227,10 @@ public final class AdaptiveLeader implements Behavior {
         }
       }
       case ESCALATED_INPUTS, HEAVY_NODES_INPUTS -> {
-        inputs.forEach(builder::addInputs);
-        inputs.clear();
         if (builder instanceof EngineBuilder engineBuilder) {
-          records.forEach(engineBuilder.executor()::addRecord);
+          inputs.forEach(each -> addInputs(engineBuilder, each));
         }
-        records.clear();
+        inputs.clear();
       }
       case FRAGMENTS -> BallotFragmenter.addFragments(adversary, builder);
       case ORPHANS ->
@@ -242,28 +238,32 @@ public final class AdaptiveLeader implements Behavior {
     }
   }
 
+  private static void addInputs(EngineBuilder builder, Inputs inputs) {
+    inputs.proposals().forEach(builder::addProposal);
+    inputs.records().forEach(builder.executor()::addRecord);
+    inputs.withdrawals().forEach(builder::addWithdrawal);
+    inputs.evidence().forEach(builder::addEvidence);
+    inputs.fences().forEach(builder.executor()::addFence);
+  }
+
   private void collectInputs(Adversary adversary, String peerId, Message message) {
-    int peerIndex = adversary.getEpoch().snapshot().indexOf(peerId);
-    boolean isPeerServed = peerIndex >= 0 && !omittedNodes.get(peerIndex);
-    if (message instanceof Message.Escalation escalation && isPeerServed) {
+    Snapshot snapshot = adversary.getEpoch().snapshot();
+    boolean isPeerServed = isServed(snapshot.indexOf(peerId));
+    if (message instanceof Message.InputEscalation escalation && isPeerServed) {
       inputs.add(escalation.input());
-    } else if (message instanceof Message.InputEscalation escalation && isPeerServed) {
-      inputs.add(BlockBody.ofProposals(escalation.input().proposals()));
-      records.addAll(escalation.input().records());
     } else if (strategy.content() == Content.HEAVY_NODES_INPUTS) {
       if (message instanceof Message.InputSubmission submission && isPeerServed) {
-        inputs.add(BlockBody.ofProposals(submission.inputs().proposals()));
-      } else if (message instanceof Message.Records sent && isPeerServed) {
-        sent.records().forEach(submitted -> records.add(submitted.record()));
-      } else if (message instanceof Submission submission && isPeerServed) {
-        inputs.add(BlockBody.ofProposals(submission.items().proposals()));
-      } else if (message instanceof Message.Ballots ballots) {
-        ballots.sets().stream()
-            .map(SharedSet::set)
-            .filter(set -> !omittedNodes.get(set.signerIndex()))
-            .forEach(set -> inputs.add(BlockBody.ofBallotSets(List.of(set), List.of())));
+        inputs.add(Inputs.ofProposals(submission.inputs().proposals()));
+      } else if (message instanceof Message.Records sent) {
+        sent.records().stream()
+            .filter(each -> isServed(snapshot.indexOfVoter(each.getVoterNumber())))
+            .forEach(each -> inputs.add(Inputs.ofRecord(each.record())));
       }
     }
+  }
+
+  private boolean isServed(int nodeIndex) {
+    return nodeIndex >= 0 && !omittedNodes.get(nodeIndex);
   }
 
   private Digest findParentHash(NodeProcess process) {
@@ -309,9 +309,7 @@ public final class AdaptiveLeader implements Behavior {
   public void receive(NodeProcess process, String peerId, Message message) {
     observe(message);
     if (!new Adversary(process).isFaulty(peerId)) {
-      if (message instanceof Submission submission) {
-        proposals.addAll(submission.items().proposals());
-      } else if (message instanceof Message.InputSubmission submission) {
+      if (message instanceof Message.InputSubmission submission) {
         proposals.addAll(submission.inputs().proposals());
       }
       while (proposals.size() > MAX_PROPOSAL_COUNT) {
@@ -323,7 +321,7 @@ public final class AdaptiveLeader implements Behavior {
       followView(adversary);
       collectInputs(adversary, peerId, message);
     }
-    if (message instanceof Message.Escalation || message instanceof Message.InputEscalation) {
+    if (message instanceof Message.InputEscalation) {
       return; // The replica would pass it on, and count the time of a faulty leader.
     }
     process.deliver(peerId, message);
@@ -350,15 +348,19 @@ public final class AdaptiveLeader implements Behavior {
   @Override
   public boolean allowsSigning(NodeProcess process, SigningRequest request) {
     Adversary adversary = new Adversary(process);
-    if (request instanceof SigningRequest.SignBallots) {
-      // The replica would stop voting for a leader that omits them.
-      return !adversary.isFaulty(adversary.getStatus().leaderId());
-    }
+
     return !(request instanceof SignVote vote)
         || switch (vote.statement().kind()) {
           case PROPOSE -> false;
           case NULLIFY -> !adversary.isFaulty(adversary.getStatus().leaderId());
           case NOTARIZE, FINALIZE -> true;
         };
+  }
+
+  /** The replica would stop voting for a faulty leader that omits its records. */
+  @Override
+  public boolean allowsRecords(NodeProcess process) {
+    Adversary adversary = new Adversary(process);
+    return !adversary.isFaulty(adversary.getStatus().leaderId());
   }
 }

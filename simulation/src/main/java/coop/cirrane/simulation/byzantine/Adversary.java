@@ -14,6 +14,7 @@ import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.HeaderExtension;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
@@ -28,12 +29,14 @@ import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.simulation.cluster.Keys;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -101,7 +104,16 @@ public record Adversary(NodeProcess process) {
         Digest.ZERO,
         Digest.ZERO,
         Digest.ZERO,
-        Digest.ZERO);
+        Digest.ZERO,
+        createExtension());
+  }
+
+  /** Returns the fields that a header of the current epoch has from rules version 4 on. */
+  public Optional<HeaderExtension> createExtension() {
+    return process.getLedger().getFinalizedState() instanceof EngineState state
+        ? Optional.of(
+            new HeaderExtension(state.nextNumber(), state.height(), Digest.ZERO, Digest.ZERO, true))
+        : Optional.empty();
   }
 
   /** Returns the faulty nodes, and the lightest honest ones up to a share of the total weight. */
@@ -146,12 +158,6 @@ public record Adversary(NodeProcess process) {
 
   public int drawInt(int bound) {
     return process.getRandom().nextInt(bound);
-  }
-
-  /** Returns a nonce that no commit soon makes obsolete. */
-  public Digest drawRejoinNonce() {
-    Digest random = drawDigest();
-    return new Digest(getStatus().view() + 1_000, random.word1(), random.word2(), random.word3());
   }
 
   public Digest drawDigest() {
@@ -237,12 +243,11 @@ public record Adversary(NodeProcess process) {
     return sheets;
   }
 
-  /** Returns whether {@code message} holds a set or a record of this node. */
+  /** Returns whether {@code message} holds a record of this node. */
   public boolean hasOwnBallots(Message message) {
-    return !listOwnSheets(message).isEmpty()
-        || RecordForger.find(this)
-            .filter(forger -> !forger.listOwnRecords(message).isEmpty())
-            .isPresent();
+    return RecordForger.find(this)
+        .filter(forger -> !forger.listOwnRecords(message).isEmpty())
+        .isPresent();
   }
 
   /** Returns a sheet that contradicts every ballot of {@code sheet}. */

@@ -1,23 +1,18 @@
 package coop.cirrane.simulation.byzantine;
 
 import coop.cirrane.consensus.protocol.Message;
-import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.ballot.Choice;
-import coop.cirrane.core.ballot.ChoiceVector;
-import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.range.RangeChoices;
-import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.page.PageView;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Abstains on everything, in the names of all faulty nodes and in one message, so that their valid
- * shares form one aggregate. That aggregate is invalid if their keys sum to zero.
+ * BLS signatures form one aggregate. That aggregate is invalid if their keys sum to zero.
  */
 public final class BlocDissenter implements Behavior {
   private static final long INTERVAL_MS = 40;
@@ -25,7 +20,8 @@ public final class BlocDissenter implements Behavior {
   @Override
   public void onStart(NodeProcess process) {
     Adversary adversary = new Adversary(process);
-    adversary.repeat(INTERVAL_MS, () -> sendSets(adversary));
+    adversary.repeat(
+        INTERVAL_MS, () -> RecordForger.find(adversary).ifPresent(BlocDissenter::sendRecords));
   }
 
   private static void sendRecords(RecordForger forger) {
@@ -47,31 +43,6 @@ public final class BlocDissenter implements Behavior {
                                 snapshot.getVoterNumber(snapshot.indexOf(faulty.getKey())),
                                 faulty.getValue()))
                     .toArray(SubmittedRecord[]::new)));
-        return;
-      }
-    }
-  }
-
-  private static void sendSets(Adversary adversary) {
-    RecordForger.find(adversary).ifPresent(BlocDissenter::sendRecords);
-    for (Batch batch : adversary.process().getLedger().getFinalizedState().getBatches()) {
-      if (adversary.getIndex() >= 0 && !batch.hasSheet(adversary.getIndex())) {
-        Sheet sheet =
-            new Sheet(batch.openingHash(), ChoiceVector.create(batch.size(), _ -> Choice.ABSTAIN));
-        List<SharedSet> sets = new ArrayList<>();
-        adversary
-            .process()
-            .getFaultyKeys()
-            .forEach(
-                (nodeId, keys) -> {
-                  int signerIndex = adversary.getEpoch().snapshot().indexOf(nodeId);
-                  if (signerIndex >= 0 && sets.size() < Message.Ballots.MAX_SET_COUNT) {
-                    sets.add(
-                        Adversary.signSheets(
-                            adversary.getEpoch().id(), signerIndex, keys, List.of(sheet)));
-                  }
-                });
-        adversary.sendToLeader(new Message.Ballots(adversary.getEpoch().number(), false, sets));
         return;
       }
     }

@@ -2,7 +2,6 @@ package coop.cirrane.simulation.byzantine;
 
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.Claims;
-import coop.cirrane.consensus.protocol.Message.Submission;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
 
@@ -20,13 +19,10 @@ public final class CensoringLeader implements Behavior {
   public void receive(NodeProcess process, String peerId, Message message) {
     boolean isCensored =
         message instanceof Claims
-            || message instanceof Message.Escalation
             || message instanceof Message.InputEscalation
             || (censorsSubmissions
-                ? message instanceof Submission || message instanceof Message.InputSubmission
-                : message instanceof Message.Records
-                    || message instanceof Message.Ballots
-                    || message instanceof Message.LateVote);
+                ? message instanceof Message.InputSubmission
+                : message instanceof Message.Records || message instanceof Message.Consent);
     if (!isCensored) {
       Behavior.super.receive(process, peerId, message);
     }

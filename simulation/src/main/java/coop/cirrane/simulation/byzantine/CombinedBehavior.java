@@ -51,6 +51,11 @@ public final class CombinedBehavior implements Behavior {
     return inner.allowsSigning(process, request) && outer.allowsSigning(process, request);
   }
 
+  @Override
+  public boolean allowsRecords(NodeProcess process) {
+    return inner.allowsRecords(process) && outer.allowsRecords(process);
+  }
+
   private NodeProcess createInnerProcess(NodeProcess process) {
     return new Layer(
         process,

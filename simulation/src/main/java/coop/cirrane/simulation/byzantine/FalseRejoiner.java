@@ -3,7 +3,7 @@ package coop.cirrane.simulation.byzantine;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
 
-/** Claims a restart in each window of an honest leader, with a correctly signed rejoin record. */
+/** Claims a restart in each window of an honest leader, with a correctly signed fence. */
 public final class FalseRejoiner implements Behavior {
   private static final long INTERVAL_MS = 150;
 
@@ -14,7 +14,7 @@ public final class FalseRejoiner implements Behavior {
         INTERVAL_MS,
         () -> {
           if (adversary.getIndex() >= 0 && !adversary.isFaulty(adversary.getStatus().leaderId())) {
-            process.transmit(adversary.getPeerIds(), Flood.REJOINS.createMessage(adversary));
+            process.transmit(adversary.getPeerIds(), Flood.FENCES.createMessage(adversary));
           }
         });
   }

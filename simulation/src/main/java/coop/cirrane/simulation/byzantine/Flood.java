@@ -7,33 +7,31 @@ import coop.cirrane.consensus.protocol.Message.ChainRequest;
 import coop.cirrane.consensus.protocol.Message.Claims;
 import coop.cirrane.consensus.protocol.Message.RecoveryQuery;
 import coop.cirrane.consensus.protocol.Message.Status;
-import coop.cirrane.consensus.protocol.Message.Submission;
 import coop.cirrane.consensus.protocol.Message.Vote;
-import coop.cirrane.consensus.protocol.SharedSet;
-import coop.cirrane.core.ballot.BallotSet;
-import coop.cirrane.core.ballot.Choice;
-import coop.cirrane.core.ballot.ChoiceVector;
-import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.block.Block;
-import coop.cirrane.core.block.BlockBody;
-import coop.cirrane.core.block.Rejoin;
-import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.NodeSet;
+import coop.cirrane.core.evidence.SignedClaim;
+import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Endless series of distinct messages, each of which a peer could hold or answer. */
 public enum Flood {
   VOTES,
-  SHEETS,
-  RELAYED_SHEETS,
+  RECORDS,
+  RELAYED_RECORDS,
+  ESCALATED_RECORDS,
   FORWARDED_CLAIMS,
   PROPOSALS,
-  REJOINS,
+  FENCES,
+  CONSENTS,
   BLOCKS,
   BLOCK_ANNOUNCEMENTS,
   ANNOUNCEMENTS,
@@ -42,69 +40,29 @@ public enum Flood {
 
   /** Requires that the adversary is in the current snapshot. */
   public Message createMessage(Adversary adversary) {
-    return RecordForger.find(adversary)
-        .flatMap(this::createInputMessage)
-        .orElseGet(() -> createOtherMessage(adversary));
-  }
-
-  /** Returns the message of a series whose form is another from rules version 4 on. */
-  private Optional<Message> createInputMessage(RecordForger forger) {
-    Adversary adversary = forger.adversary();
-    Epoch epoch = adversary.getEpoch();
-    return Optional.ofNullable(
-        switch (this) {
-          case SHEETS -> forger.createMessage(forger.signUnknownRecord(forger.getVoterNumber()));
-          case RELAYED_SHEETS ->
-              new Message.Records(
-                  epoch.number(),
-                  adversary.drawBoolean(),
-                  List.of(
-                      forger.signUnknownRecord(
-                          adversary.drawInt(epoch.snapshot().nextVoterNumber()))));
-          case PROPOSALS ->
-              new Message.InputSubmission(
-                  epoch.number(),
-                  Inputs.ofProposals(
-                      List.of(adversary.process().createProposal("1", Duration.ZERO))));
-          case REJOINS ->
-              new Message.InputSubmission(epoch.number(), Inputs.ofFence(forger.signFence()));
-          default -> null;
-        });
-  }
-
-  private Message createOtherMessage(Adversary adversary) {
     NodeProcess process = adversary.process();
     Epoch epoch = adversary.getEpoch();
     long epochNumber = epoch.number();
     return switch (this) {
       case VOTES -> adversary.signVote(adversary.drawStatement());
-      case SHEETS -> signUnknownSheet(adversary);
-      case RELAYED_SHEETS ->
-          new Message.Ballots(
-              epochNumber,
-              adversary.drawBoolean(),
-              List.of(new SharedSet(forgeSet(adversary), List.of())));
-      case FORWARDED_CLAIMS -> new Claims(epochNumber, List.of(), List.of(forgeSet(adversary)));
+      case RECORDS, RELAYED_RECORDS, ESCALATED_RECORDS, FENCES ->
+          RecordForger.find(adversary)
+              .map(this::createVoterMessage)
+              .orElseGet(() -> CONSENTS.createMessage(adversary));
+      case CONSENTS ->
+          new Message.Consent(
+              epochNumber, process.getKeys().bls().sign(adversary.drawDigest().toBytes()));
+      case FORWARDED_CLAIMS ->
+          new Claims(
+              epochNumber, List.of(SignedClaim.OfVote.fromCertificate(forgeVote(adversary))));
       case PROPOSALS ->
-          new Submission(
-              epochNumber,
-              BlockBody.ofProposals(List.of(process.createProposal("1", Duration.ZERO))));
-      case REJOINS -> {
-        Digest nonce = adversary.drawRejoinNonce();
-        Rejoin rejoin =
-            new Rejoin(
-                adversary.getIndex(),
-                nonce,
-                process.getKeys().ed25519().sign(Rejoin.toSignedBytes(epoch.id(), nonce)));
-        yield new Submission(
-            epochNumber,
-            new BlockBody(0, List.of(), List.of(), List.of(), List.of(), List.of(rejoin)));
-      }
+          new Message.InputSubmission(
+              epochNumber, Inputs.ofProposals(List.of(process.createProposal("1", Duration.ZERO))));
       case BLOCKS -> {
         long view = adversary.findOwnView(adversary.drawStatement().view());
         yield adversary.signBlock(
             Block.create(
-                BlockBody.EMPTY,
+                List.<BodyPart>of(),
                 bodyHash ->
                     adversary.createHeader(view, view - 1, adversary.drawDigest(), bodyHash)),
             List.of());
@@ -134,17 +92,31 @@ public enum Flood {
     };
   }
 
-  private static BallotSet forgeSet(Adversary adversary) {
-    BallotSet own = signUnknownSheet(adversary).sets().getFirst().set();
-    return new BallotSet(
-        adversary.drawInt(adversary.getEpoch().snapshot().nodeCount()),
-        own.leaves(),
-        own.signature());
+  private Message createVoterMessage(RecordForger forger) {
+    Adversary adversary = forger.adversary();
+    Epoch epoch = adversary.getEpoch();
+    return switch (this) {
+      case RELAYED_RECORDS ->
+          new Message.Records(
+              epoch.number(),
+              adversary.drawBoolean(),
+              List.of(
+                  forger.signUnknownRecord(adversary.drawInt(epoch.snapshot().nextVoterNumber()))));
+      case ESCALATED_RECORDS ->
+          forger.createEscalation(forger.signUnknownRecord(forger.getVoterNumber()));
+      case FENCES ->
+          new Message.InputSubmission(epoch.number(), Inputs.ofFence(forger.signFence()));
+      default -> forger.createMessage(forger.signUnknownRecord(forger.getVoterNumber()));
+    };
   }
 
-  private static Message.Ballots signUnknownSheet(Adversary adversary) {
-    return adversary.signSheet(
-        adversary.getEpoch().id(),
-        new Sheet(adversary.drawDigest(), ChoiceVector.create(1, _ -> Choice.YES)));
+  /** Returns this node's vote in the name of a random node. */
+  private static Certificate forgeVote(Adversary adversary) {
+    int nodeCount = adversary.getEpoch().snapshot().nodeCount();
+    Vote vote = adversary.signVote(adversary.drawStatement());
+    return new Certificate(
+        vote.statement(),
+        NodeSet.of(nodeCount, IntStream.of(adversary.drawInt(nodeCount))),
+        adversary.aggregate(List.of(vote.signature())));
   }
 }

@@ -1,19 +1,15 @@
 package coop.cirrane.simulation.byzantine;
 
 import coop.cirrane.consensus.protocol.Message;
-import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.consensus.protocol.SubmittedRecord;
-import coop.cirrane.core.ballot.BallotLeaf;
-import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.range.VoterAttestation;
-import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import java.util.List;
 
 /**
- * Passes on ballot sets with altered choices or signatures, and invents sets in the names of other
+ * Passes on records with altered choices or signatures, and invents records in the names of other
  * nodes.
  */
 public final class ForgingRelay implements Behavior {
@@ -21,13 +17,7 @@ public final class ForgingRelay implements Behavior {
   public void receive(NodeProcess process, String peerId, Message message) {
     Adversary adversary = new Adversary(process);
     // Faulty relays that answered each other's forgeries would multiply them without bound.
-    if (message instanceof Message.Ballots ballots
-        && !adversary.isFaulty(peerId)
-        && adversary.getEpoch().snapshot().indexOf(peerId) >= 0) {
-      ballots.sets().stream()
-          .limit(1)
-          .forEach(shared -> sendForgery(adversary, shared.set().signerIndex(), shared));
-    }
+
     if (message instanceof Message.Records sent && !adversary.isFaulty(peerId)) {
       sent.records().stream()
           .limit(1)
@@ -44,18 +34,12 @@ public final class ForgingRelay implements Behavior {
           .filter(forger -> !forger.listOwnRecords(sent).isEmpty())
           .isPresent()) {
         int voterCount = adversary.getEpoch().snapshot().nextVoterNumber();
-        sendForgery(adversary, adversary.drawInt(voterCount + 1), sent.records().getFirst());
+        for (int count = 0; count < 3; count++) {
+          sendForgery(adversary, adversary.drawInt(voterCount + 1), sent.records().getFirst());
+        }
         process.transmit(peerIds, message);
       }
-    } else if (!(message instanceof Message.Ballots ballots)) {
-      process.transmit(peerIds, message);
-    } else if (!adversary.listOwnSheets(message).isEmpty()) {
-      for (int count = 0; count < 3; count++) {
-        sendForgery(
-            adversary,
-            adversary.drawInt(adversary.getEpoch().snapshot().nodeCount() + 1),
-            ballots.sets().getFirst());
-      }
+    } else {
       process.transmit(peerIds, message);
     }
   }
@@ -80,28 +64,5 @@ public final class ForgingRelay implements Behavior {
                 (adversary.drawBoolean() ? genuine : forged).blsSignature()));
     adversary.sendToLeader(message);
     adversary.process().schedule(adversary.drawInt(500), () -> adversary.sendToSubset(message));
-  }
-
-  private static void sendForgery(Adversary adversary, int signerIndex, SharedSet genuine) {
-    BallotLeaf leaf = genuine.set().leaves().getFirst();
-    SharedSet forged =
-        adversary
-            .signSheet(
-                adversary.getEpoch().id(),
-                Adversary.createOpposite(leaf.toSheet(leaf.choices().getEndPosition())))
-            .sets()
-            .getFirst();
-    List<BallotLeaf> leaves = (adversary.drawBoolean() ? genuine : forged).set().leaves();
-    List<BlsSignature> shares = (adversary.drawBoolean() ? genuine : forged).shares();
-    SharedSet mixed =
-        new SharedSet(
-            new BallotSet(
-                signerIndex,
-                leaves,
-                (adversary.drawBoolean() ? genuine : forged).set().signature()),
-            shares.size() == leaves.size() ? shares : List.of());
-    Message bundle = new Message.Ballots(adversary.getEpoch().number(), false, List.of(mixed));
-    adversary.sendToLeader(bundle);
-    adversary.process().schedule(adversary.drawInt(500), () -> adversary.sendToSubset(bundle));
   }
 }

@@ -4,22 +4,15 @@ import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.BlockProposal;
 import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.Limits;
-import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.Choice;
-import coop.cirrane.core.ballot.ChoiceVector;
-import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.block.Block;
-import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.NodeSet;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.range.VoterAttestation;
 import coop.cirrane.core.vote.Views;
-import coop.cirrane.crypto.BlsSignature;
-import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.engine.BlockExecutor;
 import coop.cirrane.ledger.engine.EngineBuilder;
@@ -92,11 +85,10 @@ public final class InvalidBlockLeader implements Behavior {
               builder -> addForgedBallots(adversary, builder));
       case 2 -> MessageMutator.mutate(adversary, block, Block::read);
       default ->
-          block.hasParts()
-              ? MessageMutator.mutate(adversary, block.getParts().getLast(), BodyPart::read)
-                  .map(part -> Block.create(List.of(part), hash -> replaceBodyHash(header, hash)))
-              : MessageMutator.mutate(adversary, block.getBody(), BlockBody::read)
-                  .map(body -> Block.create(body, hash -> replaceBodyHash(header, hash)));
+          !block.hasParts()
+              ? Optional.empty()
+              : MessageMutator.mutate(adversary, block.getParts().getLast(), BodyPart::read)
+                  .map(part -> Block.create(List.of(part), hash -> replaceBodyHash(header, hash)));
     };
   }
 
@@ -122,27 +114,6 @@ public final class InvalidBlockLeader implements Behavior {
     if (builder instanceof EngineBuilder engineBuilder) {
       RecordForger.find(adversary)
           .ifPresent(forger -> addForgedRecords(forger, engineBuilder.executor()));
-    }
-    int nodeCount = adversary.getEpoch().snapshot().nodeCount();
-    for (Batch batch : adversary.process().getLedger().getFinalizedState().getBatches()) {
-      Sheet sheet =
-          new Sheet(
-              batch.openingHash(), ChoiceVector.create(batch.proposals().size(), _ -> Choice.YES));
-      BlsSignature signature =
-          adversary.aggregate(
-              List.of(
-                  adversary
-                      .signSheet(adversary.getEpoch().id(), sheet)
-                      .sets()
-                      .getFirst()
-                      .shares()
-                      .getFirst()));
-      builder.addBallots(
-          sheet.openingHash(),
-          new BallotRecord(
-              sheet.choices(),
-              new Attestation.Aggregate(
-                  NodeSet.of(nodeCount, IntStream.range(0, nodeCount)), signature)));
     }
   }
 

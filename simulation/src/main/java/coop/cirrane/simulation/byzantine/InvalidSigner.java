@@ -3,10 +3,7 @@ package coop.cirrane.simulation.byzantine;
 import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.Vote;
-import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.consensus.protocol.SubmittedRecord;
-import coop.cirrane.core.ballot.BallotSet;
-import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.simulation.cluster.Behavior;
@@ -16,8 +13,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Sends some votes, proposals and ballot sets with a wrong or undecodable signature. Either a set's
- * own signature or its shares stay valid.
+ * Sends some votes, consents, proposals and records with a wrong or undecodable signature. One of a
+ * record's two signatures stays valid.
  */
 public final class InvalidSigner implements Behavior {
   @Override
@@ -29,13 +26,8 @@ public final class InvalidSigner implements Behavior {
             ? message
             : switch (message) {
               case Vote vote -> new Vote(vote.epoch(), vote.statement(), drawSignature(adversary));
-              case Message.Ballots ballots ->
-                  Adversary.replaceSets(ballots, shared -> forgeSet(adversary, shared));
-              case Message.Submission submission when !submission.items().proposals().isEmpty() ->
-                  new Message.Submission(
-                      submission.epoch(),
-                      BlockBody.ofProposals(
-                          forgeProposal(process, submission.items().proposals())));
+              case Message.Consent consent ->
+                  new Message.Consent(consent.epoch(), drawSignature(adversary));
               case Message.Records sent ->
                   RecordForger.replaceRecords(sent, submitted -> forgeRecord(adversary, submitted));
               case Message.InputSubmission(long epoch, Inputs inputs)
@@ -44,13 +36,6 @@ public final class InvalidSigner implements Behavior {
                       epoch, Inputs.ofProposals(forgeProposal(process, inputs.proposals())));
               default -> message;
             });
-  }
-
-  private static SharedSet forgeSet(Adversary adversary, SharedSet shared) {
-    BallotSet set = shared.set();
-    return !shared.shares().isEmpty() && adversary.drawBoolean()
-        ? new SharedSet(set, shared.shares().stream().map(_ -> drawSignature(adversary)).toList())
-        : adversary.invalidateSetSignature(shared);
   }
 
   private static SubmittedRecord forgeRecord(Adversary adversary, SubmittedRecord submitted) {

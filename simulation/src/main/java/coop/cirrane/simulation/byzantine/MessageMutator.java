@@ -3,21 +3,24 @@ package coop.cirrane.simulation.byzantine;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.Vote;
 import coop.cirrane.core.ballot.Choice;
-import coop.cirrane.core.ballot.ChoiceVector;
-import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.codec.Encodable;
+import coop.cirrane.core.range.Anchor;
+import coop.cirrane.core.range.RangeChoices;
+import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 
 /**
- * Adds decodable mutations of real messages, and correctly signed votes and sheets about nothing.
+ * Adds decodable mutations of real messages, and correctly signed votes and records about nothing.
  */
 public final class MessageMutator implements Behavior {
   private static final long[] EXTREME_VALUES = {
@@ -64,15 +67,34 @@ public final class MessageMutator implements Behavior {
           .ifPresent(mutation -> process.transmit(peerIds, mutation));
     } else if (message instanceof Vote && adversary.drawInt(4) == 0) {
       process.transmit(peerIds, adversary.signVote(adversary.drawStatement()));
-    } else if (message instanceof Message.Ballots ballots && adversary.drawBoolean()) {
-      Sheet sheet =
-          new Sheet(
-              adversary.drawBoolean()
-                  ? ballots.sets().getFirst().set().leaves().getFirst().openingHash()
-                  : adversary.drawDigest(),
-              ChoiceVector.create(1 + adversary.drawInt(9), _ -> Choice.ABSTAIN));
-      process.transmit(peerIds, adversary.signSheet(adversary.getEpoch().id(), sheet));
+    } else if (message instanceof Message.Records sent
+        && !sent.records().isEmpty()
+        && adversary.drawBoolean()) {
+      RecordForger.find(adversary)
+          .ifPresent(
+              forger ->
+                  process.transmit(
+                      peerIds, signNearbyRecord(forger, sent.records().getFirst().record())));
     }
     process.transmit(peerIds, message);
+  }
+
+  /** Abstains on numbers around those of {@code genuine}, which its anchor need not have opened. */
+  private static Message signNearbyRecord(RecordForger forger, RangeRecord genuine) {
+    Adversary adversary = forger.adversary();
+    Map<Long, Choice> choices = new HashMap<>();
+    for (int count = adversary.drawInt(9); count >= 0; count--) {
+      choices.put(
+          Math.clamp(
+              genuine.choices().lastNumber() + adversary.drawInt(9) - 4,
+              0,
+              RangeChoices.MAX_NUMBER),
+          Choice.ABSTAIN);
+    }
+    Anchor anchor =
+        adversary.drawBoolean()
+            ? genuine.anchor()
+            : new Anchor(genuine.anchor().height(), adversary.drawDigest());
+    return forger.createMessage(forger.signRecord(anchor, RangeChoices.of(choices)));
   }
 }

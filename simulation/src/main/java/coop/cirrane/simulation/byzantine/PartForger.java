@@ -1,20 +1,15 @@
 package coop.cirrane.simulation.byzantine;
 
-import com.google.common.primitives.ImmutableIntArray;
 import coop.cirrane.consensus.protocol.BlockPart;
 import coop.cirrane.consensus.protocol.BodySegment;
-import coop.cirrane.consensus.protocol.CompactBlock;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.PartId;
 import coop.cirrane.consensus.protocol.SegmentedBlock;
 import coop.cirrane.consensus.protocol.StreamKey;
-import coop.cirrane.consensus.protocol.StreamedInputs;
-import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.epoch.EpochId;
-import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.crypto.Ed25519Signer;
@@ -82,14 +77,10 @@ public final class PartForger implements Behavior {
       if (adversary.drawInt(4) == 0) {
         return adversary.drawDigest().toBytes();
       }
-      if (adversary.getEpoch().rulesVersion() >= RulesVersion.FOURTH) {
-        return part.id().isCompactBlock()
-            ? alterOutline(adversary, ByteReader.decode(part.payload(), SegmentedBlock::read))
-            : alterSegment(adversary, ByteReader.decode(part.payload(), BodySegment::read));
-      }
+
       return part.id().isCompactBlock()
-          ? alterIndexes(adversary, ByteReader.decode(part.payload(), CompactBlock::read))
-          : alterInputs(adversary, ByteReader.decode(part.payload(), BlockBody::read));
+          ? alterOutline(adversary, ByteReader.decode(part.payload(), SegmentedBlock::read))
+          : alterSegment(adversary, ByteReader.decode(part.payload(), BodySegment::read));
     } catch (DecodingException e) {
       return part.payload(); // Another faulty node has altered it.
     }
@@ -117,25 +108,5 @@ public final class PartForger implements Behavior {
             Math.min(segment.firstIndex() + adversary.drawInt(2), PartId.COMPACT_BLOCK_INDEX - 1),
             parts)
         .encode();
-  }
-
-  private static byte[] alterIndexes(Adversary adversary, CompactBlock compact) {
-    return new CompactBlock(
-            compact.header(),
-            compact.signature(),
-            compact.partIds(),
-            compact.remainder(),
-            ImmutableIntArray.copyOf(
-                compact.inputIndexes().stream().map(index -> index + adversary.drawInt(2))))
-        .encode();
-  }
-
-  private static byte[] alterInputs(Adversary adversary, BlockBody body) {
-    List<Object> inputs = new ArrayList<>(StreamedInputs.listInputs(body));
-    if (!inputs.isEmpty() && adversary.drawBoolean()) {
-      inputs.removeLast();
-    }
-    inputs.add(forgeProposal(adversary.process()));
-    return StreamedInputs.replaceInputs(body, inputs).encode();
   }
 }

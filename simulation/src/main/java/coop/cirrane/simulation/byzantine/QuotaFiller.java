@@ -18,7 +18,7 @@ public final class QuotaFiller implements Behavior {
     fillQuota(
         adversary,
         adversary.drawBoolean()
-            ? Flood.SHEETS
+            ? Flood.RECORDS
             : Flood.values()[adversary.drawInt(Flood.values().length)],
         Long.MIN_VALUE);
   }

@@ -1,6 +1,7 @@
 package coop.cirrane.simulation.byzantine;
 
 import com.google.common.collect.Maps;
+import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.ballot.Choice;
@@ -59,9 +60,14 @@ public record RecordForger(Adversary adversary, EngineState state) {
 
   public SubmittedRecord signRecord(
       Anchor anchor, RangeChoices choices, int voterNumber, Keys keys) {
+    return signRecord(getLedgerId(), anchor, choices, voterNumber, keys);
+  }
+
+  public static SubmittedRecord signRecord(
+      Digest ledgerId, Anchor anchor, RangeChoices choices, int voterNumber, Keys keys) {
     return new SubmittedRecord(
-        RangeRecord.sign(getLedgerId(), anchor, choices, voterNumber, keys.ed25519()),
-        Optional.of(keys.bls().sign(RangeRecord.toSignedBytes(getLedgerId(), anchor, choices))));
+        RangeRecord.sign(ledgerId, anchor, choices, voterNumber, keys.ed25519()),
+        Optional.of(keys.bls().sign(RangeRecord.toSignedBytes(ledgerId, anchor, choices))));
   }
 
   /** Returns the later of the page's opening and this node's fence. */
@@ -122,6 +128,10 @@ public record RecordForger(Adversary adversary, EngineState state) {
 
   public Message.Records createMessage(SubmittedRecord... records) {
     return new Message.Records(state.epoch().number(), false, List.of(records));
+  }
+
+  public Message.InputEscalation createEscalation(SubmittedRecord submitted) {
+    return new Message.InputEscalation(state.epoch().number(), Inputs.ofRecord(submitted.record()));
   }
 
   /** Returns {@code message} with each record replaced. */

@@ -3,8 +3,10 @@ package coop.cirrane.simulation.byzantine;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.Status;
 import coop.cirrane.consensus.protocol.Message.Vote;
+import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.epoch.EpochId;
+import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import java.nio.ByteBuffer;
@@ -13,7 +15,7 @@ import java.util.List;
 
 /**
  * Resends old messages of any node, unchanged or labelled with the current epoch, and signs votes
- * and sheets under another ledger's ID or an earlier epoch.
+ * and records under another ledger's ID or an earlier epoch.
  */
 public final class Replayer implements Behavior {
   private final List<Message> messages = new ArrayList<>();
@@ -62,9 +64,19 @@ public final class Replayer implements Behavior {
             ? message
             : switch (message) {
               case Vote vote -> adversary.signVote(foreign, vote.statement());
-              case Message.Ballots _ when !adversary.listOwnSheets(message).isEmpty() ->
-                  adversary.signSheet(foreign, adversary.listOwnSheets(message).getFirst());
+              case Message.Records sent when adversary.hasOwnBallots(sent) ->
+                  RecordForger.replaceRecords(sent, each -> signForOtherLedger(adversary, each));
               default -> message;
             });
+  }
+
+  private static SubmittedRecord signForOtherLedger(Adversary adversary, SubmittedRecord genuine) {
+    RangeRecord record = genuine.record();
+    return RecordForger.signRecord(
+        adversary.drawDigest(),
+        record.anchor(),
+        record.choices(),
+        genuine.getVoterNumber(),
+        adversary.process().getKeys());
   }
 }

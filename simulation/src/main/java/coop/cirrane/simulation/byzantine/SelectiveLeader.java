@@ -19,17 +19,7 @@ public final class SelectiveLeader implements Behavior {
 
   @Override
   public void receive(NodeProcess process, String peerId, Message message) {
-    if (message instanceof Message.Ballots ballots && !ballots.isForRelay()) {
-      selectOmittedNodes(new Adversary(process));
-      process.deliver(
-          peerId,
-          new Message.Ballots(
-              ballots.epoch(),
-              false,
-              ballots.sets().stream()
-                  .filter(shared -> !omittedNodes.get(shared.set().signerIndex()))
-                  .toList()));
-    } else if (message instanceof Message.Records sent && !sent.isForRelay()) {
+    if (message instanceof Message.Records sent && !sent.isForRelay()) {
       Adversary adversary = new Adversary(process);
       selectOmittedNodes(adversary);
       Snapshot snapshot = adversary.getEpoch().snapshot();

@@ -34,4 +34,9 @@ public interface Behavior {
   default boolean allowsSigning(NodeProcess process, SigningRequest request) {
     return true;
   }
+
+  /** Like {@link #allowsSigning}, for the records of the node's ballots. */
+  default boolean allowsRecords(NodeProcess process) {
+    return true;
+  }
 }

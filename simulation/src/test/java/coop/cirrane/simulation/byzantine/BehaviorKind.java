@@ -11,7 +11,7 @@ public enum BehaviorKind {
   EQUIVOCATING_LEADER,
   INVALID_BLOCKS,
   CENSORS_SUBMISSIONS,
-  CENSORS_SHEETS,
+  CENSORS_RECORDS,
   WITHHOLDING_COLLECTOR,
   WITHHOLDING_RELAY,
   INVALID_SIGNATURES,
@@ -38,7 +38,9 @@ public enum BehaviorKind {
   CANCELLING_KEYS,
   COVERT_CONFLICTING_BALLOTS,
   SPLITS_HANDOVERS,
-  FORGES_PARTS;
+  FORGES_PARTS,
+  STALE_ANCHORS,
+  COLD_PAGES;
 
   /** Returns whether the behavior needs the simulated process itself, below no other behavior. */
   public boolean isExclusive() {
@@ -53,7 +55,7 @@ public enum BehaviorKind {
       case EQUIVOCATING_LEADER -> new EquivocatingLeader();
       case INVALID_BLOCKS -> new InvalidBlockLeader();
       case CENSORS_SUBMISSIONS -> new CensoringLeader(true);
-      case CENSORS_SHEETS -> new CensoringLeader(false);
+      case CENSORS_RECORDS -> new CensoringLeader(false);
       case WITHHOLDING_COLLECTOR -> new WithholdingCollector();
       case WITHHOLDING_RELAY -> new WithholdingRelay();
       case INVALID_SIGNATURES -> new InvalidSigner();
@@ -81,6 +83,8 @@ public enum BehaviorKind {
       case COVERT_CONFLICTING_BALLOTS -> new CovertBallotEquivocator();
       case SPLITS_HANDOVERS -> new SplitHandover();
       case FORGES_PARTS -> new PartForger();
+      case STALE_ANCHORS -> new StaleAnchorSigner();
+      case COLD_PAGES -> new ColdPageVoter();
       case SELECTIVE_LEADER -> new SelectiveLeader();
       case LARGE_ANCESTORS -> new LargeAncestorLeader();
       case ADAPTIVE_LEADER -> new AdaptiveLeader();

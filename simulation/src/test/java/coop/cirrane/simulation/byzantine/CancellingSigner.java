@@ -2,7 +2,6 @@ package coop.cirrane.simulation.byzantine;
 
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.Vote;
-import coop.cirrane.consensus.protocol.SharedSet;
 import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.crypto.ModelledSignatureScheme;
@@ -21,15 +20,9 @@ public final class CancellingSigner implements Behavior {
     if (message instanceof Vote vote) {
       process.transmit(
           peerIds, new Vote(vote.epoch(), vote.statement(), addError(process, vote.signature())));
-    } else if (message instanceof Message.Ballots ballots) {
+    } else if (message instanceof Message.Consent consent) {
       process.transmit(
-          peerIds,
-          Adversary.replaceSets(
-              ballots,
-              shared ->
-                  new SharedSet(
-                      shared.set(),
-                      shared.shares().stream().map(share -> addError(process, share)).toList())));
+          peerIds, new Message.Consent(consent.epoch(), addError(process, consent.signature())));
     } else if (message instanceof Message.Records sent) {
       process.transmit(
           peerIds,

@@ -22,7 +22,6 @@ public final class ClusterOptions {
   SignatureScheme scheme = ModelledSignatureScheme.INSTANCE;
   CostModel costs = CostModel.FREE;
   VotePattern votePattern = VotePattern.UNANIMOUS;
-  boolean startsAtVersion1;
 
   /**
    * It enters the ledger ID, so it is part of the seed from which a scripted test has its leaders.
@@ -53,15 +52,11 @@ public final class ClusterOptions {
     return this;
   }
 
-  /** Gives the genesis {@code version}, 2 or later. */
+  /**
+   * Gives the genesis an earlier {@code version}, whose blocks a {@link ReleasedHistory} builds.
+   */
   public ClusterOptions setRulesVersion(int version) {
     rulesVersion = version;
-    return this;
-  }
-
-  /** Gives the genesis rules version 1, and its nodes the last release of that version. */
-  public ClusterOptions startAtVersion1() {
-    startsAtVersion1 = true;
     return this;
   }
 
@@ -91,7 +86,14 @@ public final class ClusterOptions {
     return this;
   }
 
-  public SimulatedCluster start() {
+  /** Returns a cluster whose nodes are stopped. */
+  public SimulatedCluster create() {
     return new SimulatedCluster(this);
+  }
+
+  public SimulatedCluster start() {
+    SimulatedCluster cluster = create();
+    List.copyOf(cluster.getNodes()).forEach(SimulatedNode::start);
+    return cluster;
   }
 }

@@ -5,8 +5,6 @@ package coop.cirrane.simulation.cluster;
  * docs/internals/simulation.md gives the source of each value of {@link #ONE_CORE}.
  *
  * @param ballotRecordNs the cost of applying one ballot record to one proposal
- * @param leafHashNs the cost of a ballot set's leaf in a signature check
- * @param leafNs the cost of decoding, executing and storing one leaf, beyond its ballots
  * @param proposalNs the cost of decoding, executing and storing one proposal
  */
 public record CostModel(
@@ -22,15 +20,12 @@ public record CostModel(
     long ed25519VerifyNs,
     long proposalNs,
     long ballotRecordNs,
-    long leafHashNs,
-    long leafNs,
     long syncLatencyUs) {
   /** Computation takes no time. */
-  public static final CostModel FREE =
-      new CostModel(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2_000);
+  public static final CostModel FREE = new CostModel(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2_000);
 
   public static final CostModel ONE_CORE =
       new CostModel(
           35_000, 20_000, 5, 210_000, 1_400_000, 600_000, 2_000, 1_400, 11_000, 43_000, 30_000, 10,
-          310, 1_100, 2_000);
+          2_000);
 }

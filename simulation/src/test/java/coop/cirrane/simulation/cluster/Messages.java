@@ -3,6 +3,8 @@ package coop.cirrane.simulation.cluster;
 import com.google.common.collect.Lists;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.Vote;
+import coop.cirrane.consensus.protocol.SubmittedRecord;
+import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Statement;
 import java.util.List;
@@ -16,6 +18,15 @@ public final class Messages {
     return message instanceof Vote vote
         ? List.of(vote.statement())
         : Lists.transform(listCertificates(message), Certificate::statement);
+  }
+
+  /** Returns the records that {@code message} submits or escalates. */
+  public static List<RangeRecord> listRecords(Message message) {
+    return switch (message) {
+      case Message.Records sent -> Lists.transform(sent.records(), SubmittedRecord::record);
+      case Message.InputEscalation escalation -> escalation.input().records();
+      default -> List.of();
+    };
   }
 
   private static List<Certificate> listCertificates(Message message) {

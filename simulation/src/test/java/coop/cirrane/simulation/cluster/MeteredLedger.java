@@ -1,8 +1,5 @@
 package coop.cirrane.simulation.cluster;
 
-import coop.cirrane.core.ballot.BallotLeaf;
-import coop.cirrane.core.ballot.BallotSet;
-import coop.cirrane.core.ballot.BatchBallots;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BodyPart;
@@ -77,37 +74,15 @@ record MeteredLedger(
   }
 
   private ExecutedBlock chargeExecution(ExecutedBlock executed) {
-    Block block = executed.block();
     if (executed instanceof BlockOutcome outcome) {
       processor.charge(costs.ballotRecordNs() * outcome.ballotCount());
-    }
-    if (block.hasParts()) {
-      return executed;
-    }
-    for (BatchBallots ballots : block.getBody().ballots()) {
-      processor.charge(
-          costs.ballotRecordNs()
-              * ballots.records().size()
-              * ballots.records().getFirst().choices().size());
-    }
-    for (BallotSet set : block.getBody().ballotSets()) {
-      for (BallotLeaf leaf : set.leaves()) {
-        processor.charge(costs.leafNs() + costs.ballotRecordNs() * leaf.choices().countBallots());
-      }
     }
     return executed;
   }
 
   @Override
   public boolean verifySignatures(Epoch epoch, Block block) {
-    boolean isValid = ledger.verifySignatures(epoch, block);
-    if (isValid && !block.hasParts()) {
-      block
-          .getBody()
-          .ballotSets()
-          .forEach(set -> processor.charge(costs.leafHashNs() * set.leaves().size()));
-    }
-    return isValid;
+    return ledger.verifySignatures(epoch, block);
   }
 
   @Override

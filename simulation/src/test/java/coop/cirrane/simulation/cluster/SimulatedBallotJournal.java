@@ -4,10 +4,8 @@ import coop.cirrane.consensus.ballotsigning.BallotJournal;
 import coop.cirrane.consensus.ballotsigning.BallotJournalRecord;
 import coop.cirrane.consensus.ballotsigning.ChoiceStore;
 import coop.cirrane.core.ballot.ChoiceVector;
-import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.node.disk.SharedSigningJournal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,8 +34,9 @@ final class SimulatedBallotJournal implements BallotJournal, ChoiceStore {
     return image;
   }
 
-  void addCarriedChoices(Sheet sheet) {
-    carriedChoices.merge(sheet.openingHash(), sheet.choices(), SharedSigningJournal::mergeChoices);
+  /** Stands for the conversion of a journal of rules versions 1 to 3. */
+  void addCarriedChoices(Digest openingHash, ChoiceVector choices) {
+    carriedChoices.put(openingHash, choices);
   }
 
   long getWriteCount() {

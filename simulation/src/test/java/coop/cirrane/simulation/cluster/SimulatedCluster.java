@@ -7,6 +7,7 @@ import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.MemberInfo;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.crypto.Ed25519Signer;
@@ -83,7 +84,7 @@ public final class SimulatedCluster {
             "seed-" + options.seed,
             0,
             types,
-            options.startsAtVersion1
+            options.rulesVersion == RulesVersion.FIRST
                 ? Snapshot.createVersion1(0, members, nodeInfos)
                 : new Snapshot(
                     options.rulesVersion, 0, members, nodeInfos, Optional.of(Charter.DEFAULT)));
@@ -91,7 +92,6 @@ public final class SimulatedCluster {
     nodes.stream()
         .filter(node -> !node.isHonest())
         .forEach(node -> invariants.addFaultyNode(node.getId()));
-    nodes.forEach(SimulatedNode::start);
   }
 
   public static String formatNodeId(int index) {

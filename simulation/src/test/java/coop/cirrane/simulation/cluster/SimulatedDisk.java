@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import coop.cirrane.consensus.host.ClaimChunk;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningJournal;
+import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
@@ -74,7 +75,11 @@ public final class SimulatedDisk implements SigningJournal {
   }
 
   public long countStoredInputs() {
-    return blocks.values().stream().mapToLong(each -> each.block().getBody().countInputs()).sum();
+    return blocks.values().stream().mapToLong(each -> countInputs(each.block())).sum();
+  }
+
+  private static long countInputs(Block block) {
+    return block.getParts().stream().mapToLong(part -> part.inputs().size()).sum();
   }
 
   public int getStoredBlockCount() {

@@ -7,7 +7,8 @@ import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.read.BarrierResult;
 import coop.cirrane.consensus.signing.JournalRecord;
-import coop.cirrane.core.epoch.RulesVersion;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.proposal.SignedProposal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,8 +26,7 @@ public final class SimulatedNode {
   private final Behavior behavior;
   private SimulatedDisk disk = SimulatedDisk.createInitialized();
   private @Nullable SimulatedProcess process;
-  private int latestRulesVersion;
-  private boolean consentsToUpgrade;
+
   private long clockOffsetMs;
   private int maxStallMs;
   private int signerDelayMs;
@@ -45,10 +45,6 @@ public final class SimulatedNode {
     this.id = id;
     this.keys = keys;
     this.behavior = behavior;
-    latestRulesVersion =
-        options.startsAtVersion1 && index < options.weights.size()
-            ? RulesVersion.FIRST
-            : Math.max(RulesVersion.LATEST, options.rulesVersion);
   }
 
   /** Returns the index in the cluster, which for a genesis node is its index in epoch 0. */
@@ -134,40 +130,8 @@ public final class SimulatedNode {
       log("crashes");
       process.getProcessor().stop();
       process = null;
+      cluster.getInvariants().onProcessEnded(this);
     }
-  }
-
-  /** Ends the process. The next one implements the rules versions up to {@code rulesVersion}. */
-  public void installRelease(int rulesVersion) {
-    crash();
-    log("installs the release of rules version " + rulesVersion);
-    if (latestRulesVersion == RulesVersion.FIRST) {
-      // The journal of that release has no such records; only its stand-in writes them.
-      disk.replace(
-          disk.load().stream()
-              .filter(record -> !(record instanceof JournalRecord.ClosedChoice))
-              .toList());
-    }
-    latestRulesVersion = rulesVersion;
-  }
-
-  /** Like {@link #installRelease}, for one that upgrades the ledger and converts the journal. */
-  public void installConsentingRelease() {
-    installRelease(RulesVersion.FOURTH);
-    consentsToUpgrade = true;
-    for (JournalRecord record : disk.load()) {
-      if (record instanceof JournalRecord.SignedSheet signed) {
-        disk.getBallotJournal().addCarriedChoices(signed.sheet());
-      }
-    }
-  }
-
-  boolean consentsToUpgrade() {
-    return consentsToUpgrade;
-  }
-
-  public int getLatestRulesVersion() {
-    return latestRulesVersion;
   }
 
   public void losePower() {
@@ -256,6 +220,11 @@ public final class SimulatedNode {
     }
   }
 
+  /** Casts a deferred choice on an opened proposal, whatever the vote pattern says. */
+  public void castChoice(SignedProposal proposal, Choice choice) {
+    getProcess().castChoice(proposal, choice);
+  }
+
   /** Starts a read barrier, whose result is checked against the commits that exist now. */
   public void startBarrier(Consumer<BarrierResult> onResult) {
     execute(
@@ -305,11 +274,7 @@ public final class SimulatedNode {
   }
 
   void receive(SimulatedNode sender, Message message, int byteCount) {
-    // The release of rules version 1 has a peer protocol of its own.
-    boolean isCompatible =
-        (latestRulesVersion == RulesVersion.FIRST)
-            == (sender.latestRulesVersion == RulesVersion.FIRST);
-    if (process != null && isCompatible) {
+    if (process != null) {
       process.receive(sender, message, byteCount);
     }
   }

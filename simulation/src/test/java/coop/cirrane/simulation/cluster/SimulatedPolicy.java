@@ -1,19 +1,17 @@
 package coop.cirrane.simulation.cluster;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import coop.cirrane.consensus.host.BallotPolicy;
-import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
-import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.LedgerState;
-import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.ledger.page.PageView;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,17 +21,14 @@ import java.util.function.Predicate;
 
 /** One process's ballot policy, which follows a {@link VotePattern}. */
 final class SimulatedPolicy implements BallotPolicy {
-  private record Ballot(
-      SignedProposal proposal, BlockHeader opening, Digest openingHash, int position) {}
 
   private record DeferredPage(long firstNumber, long openingHeight, BitSet positions) {}
 
   private final SimulatedCluster cluster;
   private final SimulatedNode node;
   private final VotePattern pattern;
-  private final List<Ballot> deferredBallots = new ArrayList<>();
+
   private final Map<Digest, DeferredPage> deferredPages = new LinkedHashMap<>();
-  private int missedProposalCount;
 
   SimulatedPolicy(SimulatedCluster cluster, SimulatedNode node, VotePattern pattern) {
     this.cluster = cluster;
@@ -49,22 +44,7 @@ final class SimulatedPolicy implements BallotPolicy {
 
   @Override
   public ChoiceVector decide(Batch batch, ChoiceVector castChoices, LedgerState state) {
-    if (pattern.equals(VotePattern.EXTERNAL)) {
-      return castChoices;
-    }
-    ChoiceVector.Builder choices = new ChoiceVector.Builder(castChoices);
-    for (int position = 0; position < batch.size(); position++) {
-      if (castChoices.get(position) == Choice.BLANK) {
-        SignedProposal proposal = batch.proposals().get(position);
-        Choice choice = decide(proposal);
-        choices.set(position, choice);
-        if (choice == Choice.BLANK) {
-          deferredBallots.add(
-              new Ballot(proposal, batch.openingHeader(), batch.openingHash(), position));
-        }
-      }
-    }
-    return choices.build();
+    return castChoices;
   }
 
   @Override
@@ -77,6 +57,7 @@ final class SimulatedPolicy implements BallotPolicy {
               position -> {
                 Choice choice = decide(page.batch().getProposal(position));
                 choices.set(position, choice);
+                reportAccepted(state, page, position, choice);
                 deferred.set(position, choice == Choice.BLANK);
               });
       if (!deferred.isEmpty()) {
@@ -89,7 +70,10 @@ final class SimulatedPolicy implements BallotPolicy {
     return choices.build();
   }
 
-  /** Like {@link #takeChoices}, from rules version 4 on. It keeps what {@code cast} refuses. */
+  /**
+   * Asks the pattern again about the deferred ballots of final pages. It keeps what {@code cast}
+   * refuses.
+   */
   void deliverChoices(EngineState finalized, Predicate<RangeChoices> cast) {
     for (Digest openingHash : List.copyOf(deferredPages.keySet())) {
       DeferredPage deferred = deferredPages.get(openingHash);
@@ -109,49 +93,40 @@ final class SimulatedPolicy implements BallotPolicy {
                       deferred.firstNumber + position, decide(page.batch().getProposal(position))));
       choices.values().removeIf(choice -> choice == Choice.BLANK);
       if (!choices.isEmpty() && cast.test(RangeChoices.of(choices))) {
-        choices
-            .keySet()
-            .forEach(number -> deferred.positions.clear((int) (number - deferred.firstNumber)));
+        choices.forEach(
+            (number, choice) -> {
+              int position = (int) (number - deferred.firstNumber);
+              deferred.positions.clear(position);
+              reportAccepted(finalized, page, position, choice);
+            });
       }
     }
   }
 
-  @Override
-  public void onBatchMissed(PackedBatch batch, ChoiceVector castChoices) {
-    for (int position = 0; position < castChoices.size(); position++) {
-      if (castChoices.get(position) == Choice.BLANK) {
-        missedProposalCount++;
-      }
+  /** Bypasses the pattern. */
+  void castChoice(
+      EngineState finalized, SignedProposal proposal, Choice choice, Predicate<RangeChoices> cast) {
+    long number = cluster.getInvariants().getProposalNumber(proposal.id());
+    cluster.getInvariants().onPolicyChoice(node, proposal, choice);
+    checkState(
+        cast.test(RangeChoices.of(Map.of(number, choice))),
+        "%s refused a choice on number %s",
+        node,
+        number);
+    finalized
+        .findPage(number)
+        .filter(page -> page.layout().firstNumber() <= number)
+        .ifPresent(
+            page ->
+                reportAccepted(
+                    finalized, page, (int) (number - page.layout().firstNumber()), choice));
+  }
+
+  private void reportAccepted(EngineState state, PageView page, int position, Choice choice) {
+    if (choice != Choice.BLANK) {
+      cluster
+          .getInvariants()
+          .onChoiceAccepted(node, state.epoch().snapshot(), page, position, choice);
     }
-  }
-
-  int getMissedProposalCount() {
-    return missedProposalCount;
-  }
-
-  /**
-   * Asks the pattern again about the deferred ballots of final batches, and returns its choices.
-   */
-  List<DeferredChoice> takeChoices(LedgerState finalized) {
-    List<DeferredChoice> choices = new ArrayList<>();
-    deferredBallots.removeIf(
-        ballot -> {
-          if (ballot.opening.height() > finalized.height()) {
-            return false; // A choice on a block that is then abandoned would become a late record.
-          }
-          if (finalized.findBatch(ballot.openingHash).isEmpty()) {
-            return true;
-          }
-          Choice choice = decide(ballot.proposal);
-          return choice != Choice.BLANK
-              && choices.add(
-                  new DeferredChoice(
-                      ballot.proposal.id(),
-                      ballot.openingHash,
-                      ballot.position,
-                      ballot.proposal.proposal().deadlineMs(),
-                      choice));
-        });
-    return choices;
   }
 }

@@ -10,19 +10,18 @@ import coop.cirrane.consensus.ballotsigning.BallotSigner;
 import coop.cirrane.consensus.host.ClaimChunk;
 import coop.cirrane.consensus.host.Host;
 import coop.cirrane.consensus.host.NodeIdentity;
-import coop.cirrane.consensus.host.ReplicaConfig;
 import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.consensus.protocol.EpochCertificate;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.signing.Signer;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.signing.SigningResult;
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.ProposalType;
-import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.crypto.SignatureScheme;
@@ -77,7 +76,7 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
   private int signedRecordCount;
   private int ballotRequestCount;
   private boolean isSignerBusy;
-  private Predicate<SigningRequest> isRefused = _ -> false;
+  private Predicate<BallotRequest.SignRecord> isRefused = _ -> false;
   private int searchDelayMs;
   private int pendingSearchDelayMs;
 
@@ -102,8 +101,7 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
     signer = new Signer(keys.ed25519(), keys.bls(), disk);
     ledger =
         new MeteredLedger(
-            new StateMachine(
-                cluster.getGenesis(), scheme, disk.getStore(), node.getLatestRulesVersion()),
+            new StateMachine(cluster.getGenesis(), scheme, disk.getStore()),
             disk,
             costs,
             processor,
@@ -116,9 +114,7 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
                 keys.ed25519().getPublicKey(),
                 keys.bls().getPublicKey(),
                 keys.computeTlsKeyHash()),
-            node.getLatestRulesVersion() == RulesVersion.FIRST
-                ? aggregateAllBallots(options.config)
-                : options.config,
+            options.config,
             scheme,
             ledger,
             policy,
@@ -127,28 +123,21 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
     processor.schedule(0, () -> node.getBehavior().onStart(this));
   }
 
-  /** Aggregated sheets are the one form of ballots that both rules versions record. */
-  private static ReplicaConfig aggregateAllBallots(ReplicaConfig config) {
-    return new ReplicaConfig(
-        config.blockIntervalMs(),
-        config.batchIntervalMs(),
-        config.viewTimeoutMs(),
-        config.directSendLimit(),
-        config.pipelineDepth(),
-        1,
-        config.partBytes(),
-        config.bootstrapPeerIds());
-  }
-
   void reevaluateBallots() {
     processor.enqueue(
         () -> {
           if (ledger.getFinalizedState() instanceof EngineState finalized) {
             policy.deliverChoices(finalized, replica::castChoices);
-          } else {
-            replica.castBallots(policy.takeChoices(ledger.getFinalizedState()));
           }
         });
+  }
+
+  /** Casts a choice on a proposal that this node's final state holds, as a policy would. */
+  void castChoice(SignedProposal proposal, Choice choice) {
+    processor.enqueue(
+        () ->
+            policy.castChoice(
+                (EngineState) ledger.getFinalizedState(), proposal, choice, replica::castChoices));
   }
 
   void start() {
@@ -325,14 +314,14 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
     return costs.equals(CostModel.FREE) ? random.nextInt(3_000) + node.drawStallUs(random) : 0;
   }
 
-  /** Makes the signer refuse the requests that satisfy {@code isRefused}. */
-  public void setSignerRefusals(Predicate<SigningRequest> isRefused) {
+  /** Makes the signer refuse the records that satisfy {@code isRefused}. */
+  public void setSignerRefusals(Predicate<BallotRequest.SignRecord> isRefused) {
     this.isRefused = isRefused;
   }
 
   @Override
   public void sign(SigningRequest request, Consumer<SigningResult> onResult) {
-    if (isRefused.test(request) || !node.getBehavior().allowsSigning(this, request)) {
+    if (!node.getBehavior().allowsSigning(this, request)) {
       schedule(Behavior.REFUSAL_DELAY_MS, () -> onResult.accept(Behavior.REFUSAL));
       return;
     }
@@ -342,6 +331,16 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
 
   @Override
   public void signBallot(BallotRequest request, Consumer<BallotResult> onResult) {
+    if (request instanceof BallotRequest.SignRecord signRecord
+        && (isRefused.test(signRecord) || !node.getBehavior().allowsRecords(this))) {
+      schedule(
+          Behavior.REFUSAL_DELAY_MS,
+          () ->
+              onResult.accept(
+                  new BallotResult.Refusal(
+                      BallotResult.Refusal.Reason.CAPACITY, "the test withholds it")));
+      return;
+    }
     ballotRequestCount++;
     pendingBallots.add(new PendingBallot(request, onResult));
     startSigner();
@@ -379,6 +378,7 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
     for (int index = 0; index < group.size(); index++) {
       PendingBallot pending = group.get(index);
       BallotResult result = results.get(index);
+      cluster.getInvariants().onBallotResult(node, result);
       if (result instanceof BallotResult.SignedRecord signed) {
         signedRecordCount++;
         processor.charge(
@@ -390,7 +390,7 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
             if (!(result instanceof BallotResult.Done)) {
               cluster.getTrace().log(node, () -> "gets " + result);
             }
-            cluster.getInvariants().onBallotResult(node, result);
+
             pending.onResult().accept(result);
           });
     }
@@ -533,10 +533,7 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
             () ->
                 "commits "
                     + Trace.describe(block.block())
-                    + " "
-                    + (block.block().hasParts()
-                        ? block.block().getParts()
-                        : Trace.describe(block.block().getBody())));
+                    + (block.block().hasParts() ? " " + block.block().getParts() : ""));
     cluster.notifyCommit(node, block, head);
   }
 
@@ -561,10 +558,5 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
   @Override
   public void onRetiredFork(EpochCertificate own, EpochCertificate other) {
     cluster.getInvariants().onFork(node, own, other);
-  }
-
-  /** Returns the number of blank positions that {@code onBatchMissed} has reported. */
-  public int getMissedProposalCount() {
-    return policy.getMissedProposalCount();
   }
 }

@@ -1,6 +1,5 @@
 package coop.cirrane.simulation.cluster;
 
-import com.google.common.collect.Lists;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.BarrierReply;
 import coop.cirrane.consensus.protocol.Message.BlockProposal;
@@ -8,15 +7,11 @@ import coop.cirrane.consensus.protocol.Message.Certificates;
 import coop.cirrane.consensus.protocol.Message.ChainResponse;
 import coop.cirrane.consensus.protocol.Message.RecoveryReply;
 import coop.cirrane.consensus.protocol.Message.Status;
-import coop.cirrane.consensus.protocol.Message.Submission;
 import coop.cirrane.consensus.protocol.Message.Vote;
 import coop.cirrane.consensus.signing.SigningRequest;
-import coop.cirrane.consensus.signing.SigningRequest.SignRejoin;
 import coop.cirrane.consensus.signing.SigningRequest.SignVote;
 import coop.cirrane.core.block.Block;
-import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
-import coop.cirrane.core.block.Rejoin;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Statement;
 import java.util.List;
@@ -55,12 +50,7 @@ public final class Trace {
               describe(proposal.block().block()) + describe(proposal.certificates());
           case Vote vote -> describe(vote.statement());
           case Certificates certificates -> describe(certificates.certificates());
-          case Message.Ballots ballots ->
-              Lists.transform(
-                      ballots.sets(),
-                      shared -> shared.set().signerIndex() + ": " + shared.set().leaves())
-                  .toString();
-          case Submission submission -> describe(submission.items());
+
           case Status status ->
               "height "
                   + status.finalizedHeight()
@@ -93,13 +83,9 @@ public final class Trace {
   static String describe(SigningRequest request) {
     return switch (request) {
       case SignVote vote -> "e" + vote.epochId().epoch() + " " + describe(vote.statement());
-      case SigningRequest.SignBallots ballots ->
-          "ballots "
-              + Lists.transform(
-                  ballots.batches(),
-                  batch -> batch.opening().computeHash() + " " + batch.choices());
+
       case SigningRequest.SignStreamKey _ -> "stream key";
-      case SignRejoin rejoin -> "rejoin " + rejoin.nonce();
+
       default -> request.toString();
     };
   }
@@ -116,17 +102,6 @@ public final class Trace {
             header.batchSize(),
             header.ledgerSize(),
             header.isTail() ? " tail" : header.closesEpoch() ? " boundary" : "");
-  }
-
-  static String describe(BlockBody body) {
-    return "{%d proposals, %d batches of aggregates, %d sets, %d withdrawals, %d evidence, rejoins %s}"
-        .formatted(
-            body.proposals().size(),
-            body.ballots().size(),
-            body.ballotSets().size(),
-            body.withdrawals().size(),
-            body.evidence().size(),
-            Lists.transform(body.rejoins(), Rejoin::nodeIndex));
   }
 
   private static String describe(Statement statement) {

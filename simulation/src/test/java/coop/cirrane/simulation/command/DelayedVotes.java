@@ -1,7 +1,6 @@
 package coop.cirrane.simulation.command;
 
 import com.google.common.primitives.Ints;
-import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.codec.Digest;
@@ -68,17 +67,16 @@ final class DelayedVotes {
   /** The nodes that stay just below a threshold, and the light node that reaches it. */
   private record Hinge(BitSet supporters, int lightNodeIndex) {}
 
-  private final SimulatedCluster cluster;
+  private record Answer(Poll poll, long number, Choice choice) {}
 
-  /** Empty before rules version 4. */
-  private final Map<Digest, Long> firstNumbersByOpening = new HashMap<>();
+  private final SimulatedCluster cluster;
 
   private final Snapshot snapshot;
   private final int[] memberIndexes;
   private final BitSet silentNodes = new BitSet();
   private final Map<Digest, Poll> polls = new HashMap<>();
   private final Map<Long, Hinge> hingesByWeight = new HashMap<>();
-  private final List<Map<Long, List<DeferredChoice>>> answersByNode = new ArrayList<>();
+  private final List<Map<Long, List<Answer>>> answersByNode = new ArrayList<>();
 
   DelayedVotes(SimulatedCluster cluster, int[] memberIndexes) {
     this.cluster = cluster;
@@ -126,10 +124,7 @@ final class DelayedVotes {
     if (silentNodes.get(nodeIndex) || block.header().batchSize() == 0) {
       return;
     }
-    block
-        .header()
-        .extension()
-        .ifPresent(found -> firstNumbersByOpening.put(block.hash(), found.firstProposalNumber()));
+    long firstNumber = block.header().extension().orElseThrow().firstProposalNumber();
     double requestDelayMs = MEDIAN_MS * Math.exp(SIGMA * cluster.getRandom().nextGaussian());
     List<SignedProposal> proposals = block.listProposals();
     for (int position = 0; position < proposals.size(); position++) {
@@ -151,12 +146,7 @@ final class DelayedVotes {
       scheduleAnswer(
           node,
           (long) requestDelayMs + extraMs,
-          new DeferredChoice(
-              signed.id(),
-              block.hash(),
-              position,
-              signed.proposal().deadlineMs(),
-              isNo ? Choice.NO : Choice.YES));
+          new Answer(poll, firstNumber + position, isNo ? Choice.NO : Choice.YES));
     }
   }
 
@@ -193,10 +183,10 @@ final class DelayedVotes {
     return new Hinge(supporters, lightNodeIndex);
   }
 
-  private void scheduleAnswer(SimulatedNode node, long delayMs, DeferredChoice choice) {
+  private void scheduleAnswer(SimulatedNode node, long delayMs, Answer answer) {
     long nowMs = cluster.getEvents().getTimeMs();
     long timeMs = Math.ceilDiv(nowMs + delayMs + 1, DELIVERY_INTERVAL_MS) * DELIVERY_INTERVAL_MS;
-    Map<Long, List<DeferredChoice>> answers = answersByNode.get(node.getIndex());
+    Map<Long, List<Answer>> answers = answersByNode.get(node.getIndex());
     answers
         .computeIfAbsent(
             timeMs,
@@ -206,30 +196,24 @@ final class DelayedVotes {
                   .schedule(timeMs - nowMs, () -> deliverAnswers(node, answers.remove(timeMs)));
               return new ArrayList<>();
             })
-        .add(choice);
+        .add(answer);
   }
 
-  private void deliverAnswers(SimulatedNode node, List<DeferredChoice> choices) {
+  private void deliverAnswers(SimulatedNode node, List<Answer> answers) {
     int weight = snapshot.getWeight(node.getIndex());
-    for (DeferredChoice choice : choices) {
-      Poll poll = polls.get(choice.proposalId());
-      poll.yesWeight += choice.choice() == Choice.YES ? weight : 0;
-      poll.noWeight += choice.choice() == Choice.NO ? weight : 0;
+    for (Answer answer : answers) {
+      Poll poll = answer.poll;
+      poll.yesWeight += answer.choice == Choice.YES ? weight : 0;
+      poll.noWeight += answer.choice == Choice.NO ? weight : 0;
       if (poll.decidedUs < 0
           && (poll.yesWeight >= poll.requiredWeight
               || snapshot.totalWeight() - poll.noWeight < poll.requiredWeight)) {
         poll.decidedUs = cluster.getEvents().getTimeUs();
       }
     }
-    if (firstNumbersByOpening.isEmpty()) {
-      node.execute(replica -> replica.castBallots(choices));
-      return;
-    }
+
     Map<Long, Choice> choicesByNumber = new HashMap<>();
-    choices.forEach(
-        each ->
-            choicesByNumber.put(
-                firstNumbersByOpening.get(each.openingHash()) + each.position(), each.choice()));
+    answers.forEach(answer -> choicesByNumber.put(answer.number, answer.choice));
     castChoices(node, RangeChoices.of(choicesByNumber));
   }
 

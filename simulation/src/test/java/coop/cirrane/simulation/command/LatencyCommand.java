@@ -8,7 +8,6 @@ import coop.cirrane.consensus.host.ReplicaConfig;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.ProposalType;
-import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -77,9 +76,6 @@ final class LatencyCommand implements Callable<Integer> {
 
   @Option(names = "--seed")
   private long seed = 1;
-
-  @Option(names = "--rules-version")
-  private int rulesVersion = RulesVersion.LATEST;
 
   @Option(names = "--runs", description = "Pools the latencies of this many successive seeds.")
   private int runCount = 1;
@@ -253,7 +249,6 @@ final class LatencyCommand implements Callable<Integer> {
     ClusterOptions options =
         new ClusterOptions(seed, rows.stream().map(row -> Integer.parseInt(row[2])).toList())
             .setRegionIndexes(index -> regionIndexes[index])
-            .setRulesVersion(rulesVersion)
             .setCosts(CostModel.ONE_CORE)
             .setConfig(
                 new ReplicaConfig(

@@ -1,7 +1,6 @@
 package coop.cirrane.simulation.command;
 
 import com.google.common.collect.Lists;
-import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.simulation.byzantine.BehaviorKind;
 import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.cluster.VotePattern;
@@ -36,10 +35,8 @@ public final class SimulatorCommand {
   int runSweep(
       @Option(names = "--first-seed", defaultValue = "0") long firstSeed,
       @Option(names = "--seeds", defaultValue = "1000") long seedCount,
-      @Option(names = "--threads", defaultValue = "2") int threadCount,
-      @Option(names = "--rules-version", defaultValue = "" + RulesVersion.LATEST)
-          int rulesVersion) {
-    return new Sweep(rulesVersion).run(firstSeed, seedCount, threadCount) ? 0 : 1;
+      @Option(names = "--threads", defaultValue = "2") int threadCount) {
+    return new Sweep().run(firstSeed, seedCount, threadCount) ? 0 : 1;
   }
 
   @Command(
@@ -68,13 +65,11 @@ public final class SimulatorCommand {
               names = "--nodes",
               defaultValue = "7",
               description = "The node count, with --behavior.")
-          int nodeCount,
-      @Option(names = "--rules-version", defaultValue = "" + RulesVersion.LATEST)
-          int rulesVersion) {
+          int nodeCount) {
     RandomScenario scenario =
         kind.map(value -> new RandomScenario(seed, nodeCount, value))
-            .orElseGet(() -> new RandomScenario(seed, rulesVersion));
-    scenario.setRulesVersion(rulesVersion);
+            .orElseGet(() -> new RandomScenario(seed));
+
     scenario.getOptions().setTraceSink(System.out::println);
     scenario.run();
   }

@@ -1,6 +1,5 @@
 package coop.cirrane.simulation.command;
 
-import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.range.RangeRecord;
@@ -15,8 +14,8 @@ import java.util.Optional;
 /** Counts the bytes of the block records that node 0 would store, beyond the signed proposals. */
 final class StorageReport {
   private boolean isCounting = true;
-  private long setCount;
-  private long leafCount;
+  private long singleRecordCount;
+
   private long aggregateCount;
   private long blockCount;
   private long decisionCount;
@@ -36,21 +35,17 @@ final class StorageReport {
     int proposalByteCount =
         block.block().listProposals().stream().mapToInt(proposal -> proposal.encode().length).sum();
     blockCount++;
-    for (BodyPart part :
-        block.block().hasParts() ? block.block().getParts() : List.<BodyPart>of()) {
+    for (BodyPart part : block.block().getParts()) {
       if (part instanceof BodyPart.Records(List<RangeRecord> records)) {
         long singleCount =
             records.stream()
                 .filter(each -> each.attestation() instanceof VoterAttestation.Single)
                 .count();
-        setCount += singleCount;
+        singleRecordCount += singleCount;
         aggregateCount += records.size() - singleCount;
       }
     }
-    BlockBody body = block.block().hasParts() ? BlockBody.EMPTY : block.block().getBody();
-    setCount += body.ballotSets().size();
-    leafCount += body.ballotSets().stream().mapToInt(set -> set.leaves().size()).sum();
-    aggregateCount += body.ballots().stream().mapToInt(ballots -> ballots.records().size()).sum();
+
     decisionCount += block.decisions().size();
     byteCountWithHeads += createArchived(block, head).encode().length - proposalByteCount;
     byteCountWithoutHeads +=
@@ -72,9 +67,8 @@ final class StorageReport {
   void printTotals() {
     System.out.printf(
         Locale.ROOT,
-        "per_block sets %.1f leaves %.1f aggregates %.1f%n",
-        (double) setCount / blockCount,
-        (double) leafCount / blockCount,
+        "per_block single_records %.1f aggregates %.1f%n",
+        (double) singleRecordCount / blockCount,
         (double) aggregateCount / blockCount);
     System.out.printf(
         Locale.ROOT,

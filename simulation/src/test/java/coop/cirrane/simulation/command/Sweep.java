@@ -1,7 +1,6 @@
 package coop.cirrane.simulation.command;
 
 import com.google.common.collect.Iterables;
-import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.scenario.RandomScenario;
 import java.util.Arrays;
@@ -20,19 +19,15 @@ final class Sweep {
   private static final int PRINTED_SEED_COUNT = 12;
 
   private final Map<String, NavigableSet<Long>> failedSeedsByCause = new TreeMap<>();
-  private final int rulesVersion;
+
   private long blockCount;
   private long epochCount;
   private long offenseCount;
   private long simulatedTimeMs;
 
-  Sweep(int rulesVersion) {
-    this.rulesVersion = rulesVersion;
-  }
-
   /** Returns whether all seeds passed. The parameters are boxed for reflective calls. */
   static boolean runSeeds(Long firstSeed, Long seedCount, Integer threadCount) {
-    return new Sweep(RulesVersion.LATEST).run(firstSeed, seedCount, threadCount);
+    return new Sweep().run(firstSeed, seedCount, threadCount);
   }
 
   boolean run(long firstSeed, long seedCount, int threadCount) {
@@ -56,7 +51,7 @@ final class Sweep {
   }
 
   private void runSeed(long seed) {
-    RandomScenario scenario = new RandomScenario(seed, rulesVersion);
+    RandomScenario scenario = new RandomScenario(seed);
     try {
       addResult(scenario.run());
     } catch (RuntimeException | Error failure) {

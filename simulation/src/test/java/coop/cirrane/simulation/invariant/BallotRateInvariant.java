@@ -1,38 +1,59 @@
 package coop.cirrane.simulation.invariant;
 
-import coop.cirrane.core.ballot.BallotSet;
-import coop.cirrane.core.block.Block;
-import coop.cirrane.simulation.invariant.Violation.Kind;
+import coop.cirrane.core.range.RangeChoices;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
-/** No node makes the chain grow by more than a fixed number of ballot sets per second. */
+/** No voter makes the chain grow by more than a fixed number of its own records per second. */
 final class BallotRateInvariant {
   private static final double MAX_BURST_COUNT = 202;
-  private static final double SETS_PER_MS = 0.1;
+  private static final double RECORDS_PER_MS = 0.1;
 
-  /** By signer of the current epoch, its sets that the time since then has not made up for. */
-  private final Map<Integer, Double> excessCounts = new HashMap<>();
+  /** A record on many cold pages can use either of two token buckets. */
+  enum RecordKind {
+    LATE(1),
+    FEW_BALLOTS(1),
+    MANY_BALLOTS(2);
+
+    private final int bucketCount;
+
+    RecordKind(int bucketCount) {
+      this.bucketCount = bucketCount;
+    }
+  }
+
+  private record Bucket(int voterNumber, RecordKind kind) {}
+
+  /** The records that the time since them has not made up for. */
+  private final Map<Bucket, Double> excessCounts = new HashMap<>();
 
   private long timestampMs;
 
-  void addBlock(Block block) {
-    long elapsedMs = block.header().timestampMs() - timestampMs;
-    timestampMs = block.header().timestampMs();
-    excessCounts.replaceAll((_, count) -> Math.max(0, count - elapsedMs * SETS_PER_MS));
-    for (BallotSet set : block.hasParts() ? List.<BallotSet>of() : block.getBody().ballotSets()) {
-      double count = excessCounts.merge(set.signerIndex(), 1.0, Double::sum);
-      Violation.check(
-          count <= MAX_BURST_COUNT,
-          Kind.BALLOT_RATE,
-          "node %d is %.0f sets ahead of its rate at %s",
-          set.signerIndex(),
-          count,
-          block);
-    }
-    if (block.header().closesEpoch()) {
-      excessCounts.clear();
-    }
+  void startBlock(long blockTimeMs) {
+    long elapsedMs = blockTimeMs - timestampMs;
+    timestampMs = blockTimeMs;
+    excessCounts.replaceAll((_, count) -> Math.max(0, count - elapsedMs * RECORDS_PER_MS));
+  }
+
+  /** {@code isLate} is whether the record adds ballots, and none on an open proposal. */
+  void addRecord(int voterNumber, RangeChoices choices, boolean isLate) {
+    RecordKind kind =
+        isLate
+            ? RecordKind.LATE
+            : choices.countBallots() <= 4 ? RecordKind.FEW_BALLOTS : RecordKind.MANY_BALLOTS;
+    double count =
+        excessCounts.merge(new Bucket(voterNumber, kind), 1.0 / kind.bucketCount, Double::sum);
+    Violation.check(
+        count <= MAX_BURST_COUNT,
+        Violation.Kind.BALLOT_RATE,
+        "voter %d is %.0f records of kind %s ahead of its rate at %d",
+        voterNumber,
+        count,
+        kind,
+        timestampMs);
+  }
+
+  void closeEpoch() {
+    excessCounts.clear();
   }
 }

@@ -1,96 +1,103 @@
 package coop.cirrane.simulation.invariant;
 
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import coop.cirrane.core.ballot.Choice;
-import coop.cirrane.core.ballot.ChoiceVector;
-import coop.cirrane.core.block.Block;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.SignedProposal;
-import java.util.ArrayList;
+import coop.cirrane.core.range.RangeRecord;
+import coop.cirrane.core.range.VoterAttestation;
+import coop.cirrane.simulation.cluster.SimulatedNode;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
- * An honest node signs one choice per proposal of a final batch, in sheets and late records of all
- * epochs. After it has lost its journal, it may choose again on a proposal that is still open.
+ * An honest node signs the first choice that its process has accepted on a proposal, unless its
+ * journal holds another, and the chain records each such choice. {@link PageInvariant} checks that
+ * it counts once.
  */
 final class ChoiceInvariant {
-  private record SignedSheet(String nodeId, ChoiceVector choices) {}
+  /** One choice of a voter on the proposal at {@code number} of one branch. */
+  record AcceptedChoice(
+      int voterNumber, long number, Digest openingHash, SignedProposal proposal, Choice choice) {}
 
-  /** What one node has signed, by proposal ID. */
-  private static final class NodeChoices {
-    final Map<Digest, Choice> choices = new HashMap<>();
-    final Set<Digest> forgottenIds = new HashSet<>();
+  private record Slot(int voterNumber, long number) {}
+
+  private record SignedChoice(String nodeId, long number, Choice choice) {}
+
+  private record CarriedKey(String nodeId, Digest openingHash, Digest proposalId) {}
+
+  /** The choices of each running process, one per opening block that has the number. */
+  private final Map<SimulatedNode, ListMultimap<Slot, AcceptedChoice>> choicesByNode =
+      new HashMap<>();
+
+  private final Set<SignedChoice> signedChoices = new HashSet<>();
+
+  /** What the journals hold from before the upgrade. */
+  private final Map<CarriedKey, Choice> carriedChoices = new HashMap<>();
+
+  private ListMultimap<Slot, AcceptedChoice> getChoices(SimulatedNode node) {
+    return choicesByNode.computeIfAbsent(node, _ -> LinkedListMultimap.create());
   }
 
-  private final Map<String, NodeChoices> choicesByNode = new HashMap<>();
-  private final Map<Digest, List<SignedProposal>> finalBatches = new HashMap<>();
-
-  /** The sheets whose opening block is not final, and may never be. */
-  private final Map<Digest, List<SignedSheet>> speculativeSheets = new HashMap<>();
-
-  void addBlock(Block block) {
-    if (!block.hasParts() && block.getBody().carryOverCount() == 0) {
-      finalBatches.put(block.hash(), block.getBody().proposals());
-      List<SignedSheet> sheets = speculativeSheets.remove(block.hash());
-      if (sheets != null) {
-        sheets.forEach(sheet -> addSheet(sheet.nodeId, block.hash(), sheet.choices));
-      }
+  void addAcceptedChoice(SimulatedNode node, AcceptedChoice accepted) {
+    List<AcceptedChoice> earlier =
+        getChoices(node).get(new Slot(accepted.voterNumber, accepted.number));
+    if (earlier.stream().noneMatch(each -> each.openingHash.equals(accepted.openingHash))) {
+      earlier.add(accepted);
     }
   }
 
-  void addSheet(String nodeId, Digest openingHash, ChoiceVector choices) {
-    List<SignedProposal> proposals = finalBatches.get(openingHash);
-    if (proposals == null) {
-      speculativeSheets
-          .computeIfAbsent(openingHash, _ -> new ArrayList<>())
-          .add(new SignedSheet(nodeId, choices));
-      return;
-    }
-    for (int position = choices.findNextBallot(0);
-        position >= 0;
-        position = choices.findNextBallot(position + 1)) {
-      addChoice(nodeId, proposals.get(position).id(), choices.get(position));
-    }
+  void addCarriedChoice(String nodeId, Digest openingHash, Digest proposalId, Choice choice) {
+    carriedChoices.put(new CarriedKey(nodeId, openingHash, proposalId), choice);
   }
 
-  void addChoice(String nodeId, Digest proposalId, Choice choice) {
-    Choice earlier = getNode(nodeId).choices.put(proposalId, choice);
-    Violation.check(
-        earlier == null || earlier == choice,
-        Violation.Kind.CHANGED_CHOICE,
-        "%s signed %s and then %s on proposal %s",
-        nodeId,
-        earlier,
-        choice,
-        proposalId);
+  Optional<Choice> findCarriedChoice(String nodeId, Digest openingHash, Digest proposalId) {
+    return Optional.ofNullable(carriedChoices.get(new CarriedKey(nodeId, openingHash, proposalId)));
+  }
+
+  void addSignedRecord(SimulatedNode node, RangeRecord record) {
+    int voterNumber = ((VoterAttestation.Single) record.attestation()).voterNumber();
+    record
+        .choices()
+        .toMap()
+        .forEach(
+            (number, choice) -> {
+              List<AcceptedChoice> accepted = getChoices(node).get(new Slot(voterNumber, number));
+              Violation.check(
+                  !signedChoices.add(new SignedChoice(node.getId(), number, choice))
+                      || accepted.isEmpty()
+                      || accepted.stream()
+                          .anyMatch(
+                              each ->
+                                  findCarriedChoice(
+                                              node.getId(), each.openingHash, each.proposal.id())
+                                          .orElse(each.choice)
+                                      == choice),
+                  Violation.Kind.CHANGED_CHOICE,
+                  "%s signed %s on number %d, but had accepted %s",
+                  node,
+                  choice,
+                  number,
+                  accepted);
+            });
+  }
+
+  /** A choice that is not journaled ends with its process, and the policy is asked again. */
+  void onProcessEnded(SimulatedNode node) {
+    choicesByNode.remove(node);
   }
 
   void onJournalLost(String nodeId) {
-    NodeChoices node = getNode(nodeId);
-    node.forgottenIds.addAll(node.choices.keySet());
-    speculativeSheets
-        .values()
-        .forEach(sheets -> sheets.removeIf(sheet -> sheet.nodeId.equals(nodeId)));
+    carriedChoices.keySet().removeIf(key -> key.nodeId.equals(nodeId));
   }
 
-  /** A node cannot know which choices an old journal lacks, unless someone exposes them. */
-  void onRollback(String nodeId) {
-    onJournalLost(nodeId);
-    choicesByNode.remove(nodeId);
-  }
-
-  /** Follows a question to the node's policy about a proposal that the node sees as open. */
-  void onAskedWhileOpen(String nodeId, Digest proposalId) {
-    NodeChoices node = getNode(nodeId);
-    if (node.forgottenIds.remove(proposalId)) {
-      node.choices.remove(proposalId);
-    }
-  }
-
-  private NodeChoices getNode(String nodeId) {
-    return choicesByNode.computeIfAbsent(nodeId, _ -> new NodeChoices());
+  Collection<AcceptedChoice> listAcceptedChoices(SimulatedNode node) {
+    return getChoices(node).values();
   }
 }

@@ -8,17 +8,16 @@ import coop.cirrane.consensus.protocol.Message.RecoveryQuery;
 import coop.cirrane.consensus.protocol.Message.RecoveryReply;
 import coop.cirrane.consensus.read.BarrierResult;
 import coop.cirrane.consensus.signing.SigningRequest;
-import coop.cirrane.consensus.signing.SigningRequest.SignRejoin;
 import coop.cirrane.consensus.signing.SigningRequest.SignVote;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
-import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.range.Fence;
@@ -27,6 +26,7 @@ import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.engine.BlockOutcome;
+import coop.cirrane.ledger.page.PageView;
 import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import coop.cirrane.simulation.invariant.Violation.Kind;
@@ -54,7 +54,7 @@ public final class Invariants {
   private final MemoryInvariant memory = new MemoryInvariant();
   private final WorkInvariant work;
   private final DeadlineInvariant deadlines = new DeadlineInvariant();
-  private final BallotRateInvariant ballotRates = new BallotRateInvariant();
+  private final Set<Digest> releasedHashes = new HashSet<>();
   private final EffectInvariant effects;
   private @Nullable DelayInvariant delays;
   private @Nullable DurableProofInvariant proofs;
@@ -85,7 +85,7 @@ public final class Invariants {
     work = new WorkInvariant(genesis.snapshot().nodeCount());
     chain = new ChainInvariant(genesis.ledgerId());
     tally = new TallyInvariant(scheme, faultyIds::contains);
-    pages = new PageInvariant(tally, this::getEpoch);
+    pages = new PageInvariant(tally, choices, this::getEpoch);
     epochs.add(Epoch.createFirst(genesis));
     effects = new EffectInvariant(getEpoch());
   }
@@ -110,10 +110,31 @@ public final class Invariants {
     return epochs.get((int) epochNumber);
   }
 
-  /** Returns the ballot that counts, from rules version 4 on. */
+  /** Returns the ballot that counts. */
   public Choice getRecordedChoice(String nodeId, Digest proposalId) {
     Snapshot snapshot = getEpoch().snapshot();
     return pages.getRecordedChoice(snapshot.getVoterNumber(snapshot.indexOf(nodeId)), proposalId);
+  }
+
+  public long getProposalNumber(Digest proposalId) {
+    return pages.getNumber(proposalId);
+  }
+
+  /**
+   * Describes a choice that an active node has accepted, and that the chain still has to record.
+   */
+  public Optional<String> findUnrecordedChoice() {
+    Snapshot snapshot = getEpoch().snapshot();
+    for (SimulatedNode node : cluster.getActiveNodes()) {
+      for (ChoiceInvariant.AcceptedChoice accepted : choices.listAcceptedChoices(node)) {
+        if (accepted.voterNumber() == snapshot.getVoterNumber(snapshot.indexOf(node.getId()))
+            && accepted.proposal().proposal().deadlineMs() >= cluster.getWallTimeMs()
+            && pages.isMissing(accepted)) {
+          return Optional.of(node + " has " + accepted);
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   public boolean isBallotRecorded(String nodeId, Digest proposalId) {
@@ -178,7 +199,12 @@ public final class Invariants {
   public void checkConflictsAreProved() {
     for (OffenseObserver.Offense conflict : tally.conflicts) {
       Violation.check(
-          offenses.stream().anyMatch(conflict::isProvedBy),
+          // A number on which the choices differ gets one entry, in whichever epoch.
+          offenses.stream()
+              .anyMatch(
+                  offense ->
+                      offense.nodeId().equals(conflict.nodeId())
+                          && offense.kind() == conflict.kind()),
           Kind.UNPROVED_CONFLICT,
           "the chain holds both claims of %s, but no entry",
           conflict);
@@ -206,19 +232,15 @@ public final class Invariants {
   }
 
   public void onJournalLost(SimulatedNode node) {
-    choices.onJournalLost(node.getId());
+
     pages.onJournalLost(node.getId());
   }
 
   public void onRollback(SimulatedNode node) {
-    choices.onRollback(node.getId());
+
     pages.onJournalLost(node.getId());
     rollbacks.put(
-        node.getId(),
-        new Rollback(
-            node.getDisk().load(),
-            signing.listSheets(node.getId()),
-            signing.listStatements(node.getId())));
+        node.getId(), new Rollback(node.getDisk().load(), signing.listStatements(node.getId())));
   }
 
   public void onSent(SimulatedNode node, Message message) {
@@ -280,17 +302,44 @@ public final class Invariants {
   public void onPolicyChoice(SimulatedNode node, SignedProposal proposal, Choice choice) {
     if (isEnabled) {
       tally.addPolicyChoice(node.getId(), proposal.id(), choice);
-      if (findDecision(proposal.id())
-          .filter(
-              entry ->
-                  entry.index() < node.getProcess().getLedger().getFinalizedState().ledgerSize())
-          .isEmpty()) {
-        choices.onAskedWhileOpen(node.getId(), proposal.id());
-      }
+
       if (delays != null && node.isHonest() && choice != Choice.BLANK) {
         delays.expectBallot(node, proposal, choice);
       }
     }
+  }
+
+  /** The replica has taken a choice, as a voter of {@code snapshot}. */
+  public void onChoiceAccepted(
+      SimulatedNode node, Snapshot snapshot, PageView page, int position, Choice choice) {
+    int nodeIndex = snapshot.indexOf(node.getId());
+    if (isEnabled && nodeIndex >= 0) {
+      choices.addAcceptedChoice(
+          node,
+          new ChoiceInvariant.AcceptedChoice(
+              snapshot.getVoterNumber(nodeIndex),
+              page.layout().firstNumber() + position,
+              page.batch().openingHash(),
+              page.batch().getProposal(position),
+              choice));
+    }
+  }
+
+  /** The node's journal holds a choice from before the upgrade. */
+  public void onChoiceCarried(
+      SimulatedNode node, Digest openingHash, SignedProposal proposal, Choice choice) {
+    tally.addPolicyChoice(node.getId(), proposal.id(), choice);
+    choices.addCarriedChoice(node.getId(), openingHash, proposal.id(), choice);
+  }
+
+  public void onProcessEnded(SimulatedNode node) {
+    choices.onProcessEnded(node);
+  }
+
+  /** Notes a block that an earlier release has proposed. */
+  public void addReleasedBlock(Block block) {
+    chain.addHeader(block);
+    releasedHashes.add(block.hash());
   }
 
   public void onSigned(SimulatedNode node, SigningRequest request) {
@@ -299,41 +348,13 @@ public final class Invariants {
     if (rollback != null && request instanceof SignVote vote) {
       rollback.onVoteSigned(vote.statement());
     }
-    if (rollback != null && request instanceof SignRejoin rejoin) {
-      rollback.onRejoinSigned(rejoin.nonce());
-    } else if (rollback != null
-        && rollback.isUndetectedResume()
-        && (request instanceof SignVote || request instanceof SigningRequest.SignBallots)) {
+    if (rollback != null && rollback.isUndetectedResume() && request instanceof SignVote) {
       addFaultyNode(nodeId);
     }
     if (!isEnabled || isFaulty(nodeId)) {
       return;
     }
-    if (request instanceof SigningRequest.SignBallots ballots) {
-      long epochNumber = ballots.epochId().epoch();
-      for (SigningRequest.BatchChoices batch : ballots.batches()) {
-        if (!isFaulty(nodeId)
-            && !signing.addSheet(
-                nodeId,
-                epochNumber,
-                batch.opening().computeHash(),
-                batch.choices(),
-                earlier ->
-                    rollback != null && rollback.excusesContradicting(epochNumber, earlier))) {
-          addFaultyNode(nodeId);
-        }
-        if (!isFaulty(nodeId)) {
-          choices.addSheet(nodeId, batch.opening().computeHash(), batch.choices());
-        }
-      }
-    } else if (request instanceof SigningRequest.RaiseFloor raise) {
-      // Rules version 1 voids all batches at a boundary, and its release forgets their choices.
-      if (node.getLatestRulesVersion() == RulesVersion.FIRST && raise.floor().epoch() > 0) {
-        choices.onJournalLost(nodeId);
-      }
-    } else if (request instanceof SigningRequest.SignLateBallots late) {
-      late.items().forEach(item -> choices.addChoice(nodeId, item.proposalId(), item.choice()));
-    } else if (request instanceof SignVote vote) {
+    if (request instanceof SignVote vote) {
       Snapshot snapshot = getEpoch(vote.epochId().epoch()).snapshot();
       addVote(nodeId, snapshot, vote.statement());
       if (delays != null && vote.statement().kind() == VoteKind.PROPOSE) {
@@ -349,6 +370,7 @@ public final class Invariants {
     } else if (result instanceof BallotResult.SignedRecord signed
         && isEnabled
         && !isFaulty(node.getId())) {
+      choices.addSignedRecord(node, signed.record());
       pages.addSignedRecord(node.getId(), signed.record());
     }
   }
@@ -392,8 +414,8 @@ public final class Invariants {
                     node,
                     block,
                     newHead.signers()));
-    if (rollbacks.containsKey(node.getId()) && epoch.snapshot().indexOf(node.getId()) >= 0) {
-      rollbacks.get(node.getId()).onCommitted(block, epoch.snapshot().indexOf(node.getId()));
+    if (rollbacks.containsKey(node.getId())) {
+      rollbacks.get(node.getId()).onCommitted(block);
     }
     int blockIndex = (int) block.header().height() - 1;
     if (blockIndex == blocks.size()) {
@@ -413,11 +435,18 @@ public final class Invariants {
     if (executed instanceof BlockOutcome outcome) {
       pages.addBlock(outcome);
     } else {
-      tally.addBlock(epoch, executed);
+      Block block = executed.block();
+      Violation.check(
+          releasedHashes.contains(block.hash()) || block.hasPart(BodyPart.Upgrade.class),
+          Kind.UNJUSTIFIED_VOTE,
+          "%s is a new block of rules version %d, and no upgrade",
+          block,
+          epoch.rulesVersion());
+      tally.addReleasedBlock(epoch, executed);
     }
-    choices.addBlock(executed.block());
+
     deadlines.addBlock(executed);
-    ballotRates.addBlock(executed.block());
+
     effects.addBlock(epoch, executed);
     for (Entry entry : executed.entries()) {
       if (entry.content() instanceof Entry.Offense offense) {

@@ -1,6 +1,7 @@
 package coop.cirrane.simulation.invariant;
 
 import static coop.cirrane.simulation.invariant.TallyInvariant.check;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultimap;
@@ -16,12 +17,15 @@ import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.evidence.OffenseKind;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.range.VoterAttestation;
 import coop.cirrane.ledger.engine.BlockOutcome;
+import coop.cirrane.ledger.state.BatchContents;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -39,12 +43,25 @@ final class PageInvariant {
   /** A final proposal, with the counted and the signed choices by voter number. */
   private static final class Column {
     final SignedProposal signed;
+    final Digest openingHash;
     final Map<Integer, Choice> countedChoices = new HashMap<>();
     final Map<Integer, Choice> signedChoices = new HashMap<>();
     boolean isWithdrawn;
 
-    Column(SignedProposal signed) {
+    /** False if it was decided before the upgrade. */
+    boolean takesBallots = true;
+
+    Column(SignedProposal signed, Digest openingHash) {
       this.signed = signed;
+      this.openingHash = openingHash;
+    }
+
+    Choice[] listChoices(Snapshot snapshot) {
+      Choice[] choices = new Choice[snapshot.nodeCount()];
+      Arrays.setAll(
+          choices,
+          index -> countedChoices.getOrDefault(snapshot.getVoterNumber(index), Choice.BLANK));
+      return choices;
     }
 
     long getDeadlineMs() {
@@ -57,7 +74,13 @@ final class PageInvariant {
   private final TallyInvariant tally;
   private final LongFunction<Epoch> getEpoch;
   private final List<Column> columns = new ArrayList<>();
-  private final Map<Digest, Column> columnsById = new HashMap<>();
+  private final Map<Digest, Integer> numbersById = new HashMap<>();
+  private final BallotRateInvariant rates = new BallotRateInvariant();
+  private final ChoiceInvariant choices;
+
+  /** The numbers whose outcome may be due, because of a new ballot or a boundary. */
+  private final BitSet changedNumbers = new BitSet();
+
   private final Set<Digest> finalHashes = new HashSet<>();
 
   /** The records whose anchor is not final, and may never be. */
@@ -68,16 +91,31 @@ final class PageInvariant {
   /** The times of the boundaries, by the epoch that each starts. */
   private final NavigableMap<Long, Long> startTimesMs = new TreeMap<>();
 
-  PageInvariant(TallyInvariant tally, LongFunction<Epoch> getEpoch) {
+  PageInvariant(TallyInvariant tally, ChoiceInvariant choices, LongFunction<Epoch> getEpoch) {
+    this.choices = choices;
     this.tally = tally;
     this.getEpoch = getEpoch;
   }
 
   Choice getRecordedChoice(int voterNumber, Digest proposalId) {
-    Column column = columnsById.get(proposalId);
-    return column == null
+    Integer number = numbersById.get(proposalId);
+    return number == null
         ? Choice.BLANK
-        : column.countedChoices.getOrDefault(voterNumber, Choice.BLANK);
+        : columns.get(number).countedChoices.getOrDefault(voterNumber, Choice.BLANK);
+  }
+
+  long getNumber(Digest proposalId) {
+    return requireNonNull(numbersById.get(proposalId), "no page holds the proposal");
+  }
+
+  /** Returns whether a final page holds the proposal of {@code accepted}, and lacks the ballot. */
+  boolean isMissing(ChoiceInvariant.AcceptedChoice accepted) {
+    Column column =
+        accepted.number() < columns.size() ? columns.get((int) accepted.number()) : null;
+    return column != null
+        && column.takesBallots
+        && column.openingHash.equals(accepted.openingHash())
+        && !column.countedChoices.containsKey(accepted.voterNumber());
   }
 
   void addSignedRecord(String nodeId, RangeRecord record) {
@@ -102,7 +140,10 @@ final class PageInvariant {
               for (Choice earlier :
                   List.of(
                       column.signedChoices.computeIfAbsent(signed.voterNumber, _ -> choice),
-                      column.countedChoices.getOrDefault(signed.voterNumber, choice))) {
+                      column.countedChoices.getOrDefault(signed.voterNumber, choice),
+                      choices
+                          .findCarriedChoice(signed.nodeId, column.openingHash, column.signed.id())
+                          .orElse(choice))) {
                 Violation.check(
                     earlier == choice,
                     Violation.Kind.CHANGED_CHOICE,
@@ -116,6 +157,7 @@ final class PageInvariant {
   }
 
   void onJournalLost(String nodeId) {
+    choices.onJournalLost(nodeId);
     recordsByAnchor.values().removeIf(signed -> signed.nodeId.equals(nodeId));
     columns.forEach(
         column -> column.signedChoices.keySet().removeAll(voterNumbersByNode.get(nodeId)));
@@ -128,30 +170,39 @@ final class PageInvariant {
     startTimesMs.putIfAbsent(epoch.number(), 0L);
     // The upgrade numbers the batches that it carries over.
     while (columns.size() < block.header().extension().orElseThrow().firstProposalNumber()) {
-      outcome
-          .state()
-          .findPage(columns.size())
-          .orElseThrow()
-          .batch()
-          .proposals()
-          .forEach(this::addColumn);
+      BatchContents batch = outcome.state().findPage(columns.size()).orElseThrow().batch();
+      for (SignedProposal signed : batch.proposals()) {
+        addColumn(signed, batch.openingHash());
+        columns.getLast().takesBallots = tally.findDecision(signed.id()).isEmpty();
+      }
     }
+    rates.startBlock(timestampMs);
+    long ballotCount = 0;
     for (BodyPart part : block.getParts()) {
       for (Encodable input : part.inputs()) {
         switch (input) {
           case SignedProposal signed -> {
             tally.openProposal(epoch, signed);
-            addColumn(signed);
+            addColumn(signed, block.hash());
           }
-          case RangeRecord record -> countRecord(epoch, record, timestampMs);
+          case RangeRecord record -> ballotCount += countRecord(outcome, record);
           case NumberedWithdrawal withdrawal -> {
             Column column = columns.get((int) withdrawal.proposalNumber());
+            check(
+                withdrawal.withdrawal().proposalId().equals(column.signed.id())
+                    && tally.verifyWithdrawal(epoch, withdrawal.withdrawal()),
+                "not signed for its proposal",
+                withdrawal);
             column.isWithdrawn |= timestampMs <= column.getDeadlineMs();
           }
           default -> {}
         }
       }
     }
+    check(
+        ballotCount == outcome.ballotCount(),
+        "its new ballots number " + ballotCount + ", not " + outcome.ballotCount(),
+        block);
     for (Entry entry : outcome.entries()) {
       if (entry.content() instanceof Entry.Decision decision) {
         tally.addDecision(epoch, entry, decision);
@@ -162,30 +213,63 @@ final class PageInvariant {
     recordsByAnchor.removeAll(block.hash()).forEach(this::checkSignedRecord);
     if (block.header().closesEpoch()) {
       closeEpoch(epoch.snapshot(), outcome.state().epoch().snapshot(), timestampMs);
+    } else if (!outcome.state().hasQueuedWork()) {
+      changedNumbers.stream()
+          .forEach(number -> checkUndecided(epoch, columns.get(number), timestampMs));
+      changedNumbers.clear();
     }
   }
 
-  private void addColumn(SignedProposal signed) {
-    columns.add(new Column(signed));
-    columnsById.put(signed.id(), columns.getLast());
+  private void checkUndecided(Epoch epoch, Column column, long timestampMs) {
+    if (tally.findDecision(column.signed.id()).isEmpty() && timestampMs <= column.getDeadlineMs()) {
+      Choice[] counted = column.listChoices(epoch.snapshot());
+      check(
+          !TallyInvariant.isApproved(epoch, column.signed.proposal(), counted)
+              && !TallyInvariant.isRejected(epoch, column.signed.proposal(), counted),
+          "has enough ballots but no outcome",
+          column.signed);
+    }
   }
 
-  private void countRecord(Epoch epoch, RangeRecord record, long timestampMs) {
+  private void addColumn(SignedProposal signed, Digest openingHash) {
+    numbersById.put(signed.id(), columns.size());
+    columns.add(new Column(signed, openingHash));
+  }
+
+  /** Returns the number of ballots that the record adds. */
+  private int countRecord(BlockOutcome outcome, RangeRecord record) {
+    Epoch epoch = outcome.epoch();
     check(finalHashes.contains(record.anchor().hash()), "its anchor is no ancestor", record);
     check(tally.verifyRecord(epoch, record), "not signed under this epoch's snapshot", record);
     Snapshot snapshot = epoch.snapshot();
-    Map<Long, Choice> choices = record.choices().toMap();
-    for (int nodeIndex : record.attestation().listNodeIndexes(snapshot)) {
-      choices.forEach(
-          (number, choice) -> {
-            Column column = columns.get(number.intValue());
-            if (timestampMs <= column.getDeadlineMs()
-                && column.countedChoices.putIfAbsent(snapshot.getVoterNumber(nodeIndex), choice)
-                    == null) {
-              tally.addBallot(snapshot.getNode(nodeIndex).nodeId(), column.signed.id(), choice);
-            }
-          });
+    int ballotCount = 0;
+    boolean isLate = true;
+    for (Map.Entry<Long, Choice> ballot : record.choices().toMap().entrySet()) {
+      Column column = columns.get(ballot.getKey().intValue());
+      if (!column.takesBallots || column.getDeadlineMs() < outcome.block().header().timestampMs()) {
+        continue;
+      }
+      for (int nodeIndex : record.attestation().listNodeIndexes(snapshot)) {
+        String nodeId = snapshot.getNode(nodeIndex).nodeId();
+        Choice earlier =
+            column.countedChoices.putIfAbsent(
+                snapshot.getVoterNumber(nodeIndex), ballot.getValue());
+        if (earlier == null) {
+          tally.addBallot(nodeId, column.signed.id(), ballot.getValue());
+          changedNumbers.set(ballot.getKey().intValue());
+          ballotCount++;
+          isLate &= tally.findDecision(column.signed.id()).isPresent();
+        } else if (earlier != ballot.getValue()) {
+          tally.conflicts.add(
+              new OffenseObserver.Offense(nodeId, epoch.number(), OffenseKind.CONFLICTING_BALLOTS));
+        }
+      }
     }
+    check(ballotCount > 0 || !outcome.evidence().isEmpty(), "it is recorded again", record);
+    if (ballotCount > 0 && record.attestation() instanceof VoterAttestation.Single single) {
+      rates.addRecord(single.voterNumber(), record.choices(), isLate);
+    }
+    return ballotCount;
   }
 
   private void checkDecision(Entry.Decision decision, long timestampMs) {
@@ -197,15 +281,10 @@ final class PageInvariant {
             .orElseThrow()
             .getKey();
     Epoch epoch = getEpoch.apply(epochNumber);
-    Choice[] choices = new Choice[epoch.snapshot().nodeCount()];
-    Arrays.setAll(
-        choices,
-        index ->
-            column.countedChoices.getOrDefault(
-                epoch.snapshot().getVoterNumber(index), Choice.BLANK));
-    TallyInvariant.checkColumn(epoch, column.signed, choices, decision);
-    boolean isApproved = TallyInvariant.isApproved(epoch, column.signed.proposal(), choices);
-    boolean isRejected = TallyInvariant.isRejected(epoch, column.signed.proposal(), choices);
+    Choice[] counted = column.listChoices(epoch.snapshot());
+    TallyInvariant.checkColumn(epoch, column.signed, counted, decision);
+    boolean isApproved = TallyInvariant.isApproved(epoch, column.signed.proposal(), counted);
+    boolean isRejected = TallyInvariant.isRejected(epoch, column.signed.proposal(), counted);
     boolean isJustified =
         switch (decision.outcome()) {
           case PASSED, SUPERSEDED -> isApproved;
@@ -222,6 +301,8 @@ final class PageInvariant {
 
   private void closeEpoch(Snapshot closed, Snapshot next, long timestampMs) {
     startTimesMs.put(next.epoch(), timestampMs);
+    rates.closeEpoch();
+    changedNumbers.set(0, columns.size());
     for (int nodeIndex = 0; nodeIndex < closed.nodeCount(); nodeIndex++) {
       int voterNumber = closed.getVoterNumber(nodeIndex);
       int nextIndex = next.indexOfVoter(voterNumber);

@@ -4,10 +4,10 @@ import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.entry.Entry;
-import coop.cirrane.core.receipt.LegacyReceipt;
+import coop.cirrane.core.receipt.RangeReceipt;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.core.receipt.VerificationException;
-import coop.cirrane.core.receipt.VerifiedReceipt;
+import coop.cirrane.core.receipt.VerifiedRangeReceipt;
 import coop.cirrane.ledger.InvalidBlockException;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.archive.LedgerArchive;
@@ -72,20 +72,10 @@ public final class ReceiptInvariant {
     for (long index = 0; index < head.header().ledgerSize(); index++) {
       if (archive.readEntries(index, 1).getFirst().content() instanceof Entry.Decision decision) {
         try {
-          long initialReadCount = storage.getStore().getBallotBlockReadCount();
-          LegacyReceipt receipt = archive.createLegacyReceipt(index, head, 0);
-          long readCount = storage.getStore().getBallotBlockReadCount() - initialReadCount;
-          VerifiedReceipt verified = verifier.verify(receipt);
-          // However many records a batch has, a node adds at most one block and one proof.
-          Violation.check(
-              readCount <= receipt.ballots().size()
-                  && receipt.ballots().size() <= verified.snapshot().nodeCount(),
-              Kind.RECEIPT_COST,
-              "the receipt of entry %d searched %d blocks for %d proofs",
-              index,
-              readCount,
-              receipt.ballots().size());
-          Entry entry = verified.entry();
+          Entry entry =
+              decision.count().isPresent()
+                  ? verifyReceipt(verifier, archive.getProofs().createReceipt(index, head, 0, true))
+                  : verifier.verify(archive.createLegacyReceipt(index, head, 0)).entry();
           Violation.check(
               cluster
                   .getInvariants()
@@ -99,5 +89,18 @@ public final class ReceiptInvariant {
         }
       }
     }
+  }
+
+  private static Entry verifyReceipt(ReceiptVerifier verifier, RangeReceipt receipt) {
+    VerifiedRangeReceipt verified = verifier.verify(receipt);
+    // However many records a page has, a node adds at most one.
+    int recordCount = receipt.records().size() + receipt.lateRecords().size();
+    Violation.check(
+        recordCount <= verified.snapshot().nodeCount(),
+        Kind.RECEIPT_COST,
+        "the receipt of entry %d holds %d records",
+        verified.entry().index(),
+        recordCount);
+    return verified.entry();
   }
 }

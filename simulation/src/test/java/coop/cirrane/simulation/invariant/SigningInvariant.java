@@ -1,9 +1,5 @@
 package coop.cirrane.simulation.invariant;
 
-import coop.cirrane.core.ballot.Choice;
-import coop.cirrane.core.ballot.ChoiceVector;
-import coop.cirrane.core.ballot.Sheet;
-import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.simulation.invariant.Violation.Kind;
@@ -12,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -22,10 +17,7 @@ import java.util.stream.Collectors;
 final class SigningInvariant {
   private record WindowKey(String nodeId, long epoch, long window) {}
 
-  private record SheetKey(String nodeId, long epoch, Digest openingHash) {}
-
   private final Map<WindowKey, List<Statement>> statements = new HashMap<>();
-  private final Map<SheetKey, List<ChoiceVector>> sheets = new HashMap<>();
 
   void addVote(String nodeId, long epoch, Statement statement) {
     List<Statement> earlierStatements =
@@ -58,42 +50,5 @@ final class SigningInvariant {
         .filter(entry -> entry.getKey().nodeId().equals(nodeId))
         .flatMap(entry -> entry.getValue().stream())
         .collect(Collectors.toSet());
-  }
-
-  Set<Sheet> listSheets(String nodeId) {
-    return sheets.entrySet().stream()
-        .filter(entry -> entry.getKey().nodeId().equals(nodeId))
-        .flatMap(
-            entry ->
-                entry.getValue().stream()
-                    .map(choices -> new Sheet(entry.getKey().openingHash(), choices)))
-        .collect(Collectors.toSet());
-  }
-
-  /** Returns false if the sheet contradicts an earlier one for which {@code isExcused} holds. */
-  boolean addSheet(
-      String nodeId,
-      long epoch,
-      Digest openingHash,
-      ChoiceVector choices,
-      Predicate<Sheet> isExcused) {
-    SheetKey key = new SheetKey(nodeId, epoch, openingHash);
-    List<ChoiceVector> earlierSheets = sheets.computeIfAbsent(key, _ -> new ArrayList<>());
-    for (ChoiceVector earlier : earlierSheets) {
-      for (int position = 0; position < choices.size(); position++) {
-        Choice first = earlier.get(position);
-        Choice second = choices.get(position);
-        if (first != second && first != Choice.BLANK && second != Choice.BLANK) {
-          if (isExcused.test(new Sheet(openingHash, earlier))) {
-            return false;
-          }
-          throw new Violation(
-              Kind.CONFLICTING_SIGNATURES,
-              "%s signed sheets %s and %s for batch %s"
-                  .formatted(nodeId, earlier, choices, openingHash));
-        }
-      }
-    }
-    return earlierSheets.add(choices);
   }
 }

@@ -2,7 +2,6 @@ package coop.cirrane.simulation.scenario;
 
 import coop.cirrane.consensus.protocol.Message.Certificates;
 import coop.cirrane.consensus.protocol.Message.Vote;
-import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.simulation.cluster.Messages;
 import coop.cirrane.simulation.cluster.Network;
@@ -111,7 +110,7 @@ final class FaultInjector {
       stepClocks();
     }
     SimulatedNode node = drawNode();
-    if (RandomScenario.hasRecords(cluster) && node.isStarted() && random.nextInt(6) == 0) {
+    if (node.isStarted() && random.nextInt(6) == 0) {
       node.getProcess().restartBallotSigner();
     }
     switch (faults.get(random.nextInt(faults.size()))) {
@@ -153,14 +152,6 @@ final class FaultInjector {
       node.setMaxStallMs(0);
       node.start();
     }
-  }
-
-  /** Stops the node, cleanly or by a power loss, and starts this release after a while. */
-  void upgradeNode(SimulatedNode node) {
-    if (random.nextBoolean()) {
-      node.losePower();
-    }
-    interrupt(node, _ -> node.installRelease(RulesVersion.LATEST));
   }
 
   private void interrupt(SimulatedNode node, Consumer<SimulatedNode> fault) {

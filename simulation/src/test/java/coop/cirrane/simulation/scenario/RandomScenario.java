@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 
@@ -50,6 +51,7 @@ public final class RandomScenario {
           BehaviorKind.ENDS_WINDOWS,
           BehaviorKind.FILLS_QUOTAS,
           BehaviorKind.FRAGMENTS_BALLOTS,
+          BehaviorKind.COLD_PAGES,
           BehaviorKind.LIES_ABOUT_STATE);
 
   /** All faulty nodes of a run must share these, so they have their own seeds. */
@@ -81,17 +83,11 @@ public final class RandomScenario {
 
   /** Draws a cluster of 4 to 10 nodes, whose faulty nodes have any behavior. */
   public RandomScenario(long seed) {
-    this(seed, RulesVersion.LATEST);
-  }
 
-  /** Like {@link #RandomScenario(long)}, with a genesis of {@code rulesVersion}. */
-  public RandomScenario(long seed, int rulesVersion) {
     this(seed, NODE_COUNTS.get(Math.floorMod(seed, NODE_COUNTS.size())), listKinds(seed), true);
-    setRulesVersion(rulesVersion);
-    if (Math.floorMod(seed, UPGRADE_PERIOD) == UPGRADE_PERIOD - 1
-        && !isTimely
-        && rulesVersion == RulesVersion.LATEST) {
-      startAtVersion1();
+
+    if (Math.floorMod(seed, UPGRADE_PERIOD) == UPGRADE_PERIOD - 1 && !isTimely) {
+      startBeforeUpgrade(random.nextInt(RulesVersion.FIRST, RulesVersion.FOURTH));
     }
   }
 
@@ -164,17 +160,14 @@ public final class RandomScenario {
     return plan.stream().anyMatch(BehaviorKind::isExclusive) ? plan.subList(0, 1) : plan;
   }
 
-  /** Has the nodes move from the release of rules version 1 to this one, during the faults. */
-  public void startAtVersion1() {
+  /**
+   * Gives the ledger a history of {@code rulesVersion}, which the nodes upgrade during the faults.
+   */
+  public void startBeforeUpgrade(int rulesVersion) {
     isUpgrade = true;
     isTimely = false;
-    options.startAtVersion1();
-    description.append(", upgrade");
-  }
-
-  /** See {@link ClusterOptions#setRulesVersion}. */
-  public void setRulesVersion(int version) {
-    options.setRulesVersion(version);
+    options.setRulesVersion(rulesVersion);
+    description.append(", upgrade from version ").append(rulesVersion);
   }
 
   /** Adds wrong and stepping clocks to the faults, also on restored nodes. */
@@ -199,18 +192,13 @@ public final class RandomScenario {
   /** The blocks of these runs are small, so only tiny parts make a leader stream them. */
   private ReplicaConfig drawConfig(long seed, List<BehaviorKind> kinds) {
     boolean forgesParts = kinds.equals(List.of(BehaviorKind.FORGES_PARTS));
-    ReplicaConfig config =
-        Configs.create(
-            random.nextBoolean() || forgesParts,
-            random.nextInt(1, 6),
-            random.nextInt(1, 6),
-            forgesParts || (kinds.size() > 1 && seed % 3 == 0)
-                ? 256
-                : ReplicaConfig.DEFAULT.partBytes());
-    if (!random.nextBoolean()) {
-      random.nextInt(3); // Seeds that the journal names keep their faults and their load.
-    }
-    return config;
+    return Configs.create(
+        random.nextBoolean() || forgesParts,
+        random.nextInt(1, 6),
+        random.nextInt(1, 6),
+        forgesParts || (kinds.size() > 1 && seed % 3 == 0)
+            ? 256
+            : ReplicaConfig.DEFAULT.partBytes());
   }
 
   /** Includes a policy that defers ballots, and answers differently each time that it is asked. */
@@ -242,7 +230,7 @@ public final class RandomScenario {
 
   /** Throws {@link Violation}, or whatever a replica throws. */
   public SimulatedCluster run() {
-    SimulatedCluster cluster = options.start();
+    SimulatedCluster cluster = isUpgrade ? options.create() : options.start();
     cluster.getTrace().log("scenario", () -> description + ", " + config);
     SimulatedClient client = new SimulatedClient(cluster);
     getWallTimeMs = cluster::getWallTimeMs;
@@ -257,15 +245,15 @@ public final class RandomScenario {
     } else {
       DurableProofInvariant proofs = cluster.getInvariants().startProofChecks();
       injectFaults(cluster, client);
-      if (hasRecords(cluster)) {
-        checkBallotsAreRecorded(cluster, client);
-      }
+      cluster.runUntil(
+          "the ledger has the latest rules version",
+          RECOVERY_TIMEOUT,
+          () -> cluster.getInvariants().getEpoch().rulesVersion() == RulesVersion.LATEST);
+      checkAcceptedChoicesAreRecorded(cluster);
+      checkBallotsAreRecorded(cluster, client);
       checkLiveness(cluster, client);
       proofs.waitForProofs();
-      Violation.check(
-          !cluster.getInvariants().getEpoch().isVersion1(),
-          Violation.Kind.LIVENESS,
-          "the ledger still has rules version 1");
+
       checkResources(cluster);
       checkQuiescence(cluster, client);
       cluster.getInvariants().checkConflictsAreProved();
@@ -273,8 +261,18 @@ public final class RandomScenario {
     return cluster;
   }
 
-  static boolean hasRecords(SimulatedCluster cluster) {
-    return cluster.getInvariants().getEpoch().rulesVersion() >= RulesVersion.FOURTH;
+  /** No policy repeats a choice meanwhile, so a node that drops one cannot hide it. */
+  private static void checkAcceptedChoicesAreRecorded(SimulatedCluster cluster) {
+    long endMs = cluster.getWallTimeMs() + BALLOT_TIMEOUT.toMillis();
+    for (Optional<String> missing;
+        (missing = cluster.getInvariants().findUnrecordedChoice()).isPresent(); ) {
+      Violation.check(
+          cluster.getWallTimeMs() < endMs,
+          Violation.Kind.LOST_BALLOT,
+          "%s, which the chain lacks",
+          missing.get());
+      cluster.advanceTime(Duration.ofMillis(100));
+    }
   }
 
   /** Once every policy has a choice, each node gets a ballot recorded on each live proposal. */
@@ -304,8 +302,7 @@ public final class RandomScenario {
     List<SimulatedNode> nodes = cluster.getActiveNodes();
     SimulatedNode node = nodes.get(random.nextInt(nodes.size()));
     MemoryInvariant.checkNode(node);
-    // The real storage does not hold blocks of rules version 4 yet.
-    if (checksReceipts && !hasRecords(cluster)) {
+    if (checksReceipts) {
       ReceiptInvariant.checkReceipts(cluster, node);
     }
   }
@@ -316,6 +313,10 @@ public final class RandomScenario {
   }
 
   private void injectFaults(SimulatedCluster cluster, SimulatedClient client) {
+    if (isUpgrade) {
+      new RandomHistory(cluster, client, random.split())
+          .writeHistory(faultyIndexes.stream().map(cluster::getNode).toList());
+    }
     RandomWorkload workload =
         new RandomWorkload(cluster, client, random.split(), weights, faultyIndexes);
     FaultInjector faults =
@@ -326,17 +327,20 @@ public final class RandomScenario {
     }
     int requestsPerFault = random.nextInt(3, 25);
     int stepCount = random.nextInt(60, 240);
-    // Some upgrades are spread over the run, and others take a few steps.
-    int[] upgradeSteps = new int[0];
-    if (isUpgrade) {
-      int firstStep = random.nextInt(1, stepCount);
-      int spread = Math.min(stepCount - firstStep, 1 << random.nextInt(9));
-      upgradeSteps = random.ints(weights.size(), firstStep, firstStep + spread).toArray();
-    }
+    // The nodes of an upgrade start within a few steps, or over half of the run.
+    int[] startSteps =
+        isUpgrade
+            ? random
+                .ints(
+                    weights.size(),
+                    stepCount - Math.min(stepCount / 2, 1 << random.nextInt(8)),
+                    stepCount + 1)
+                .toArray()
+            : new int[0];
     for (int step = stepCount; step > 0; step--) {
-      for (int index = 0; index < upgradeSteps.length; index++) {
-        if (upgradeSteps[index] == step) {
-          faults.upgradeNode(cluster.getNode(index));
+      for (int index = 0; index < startSteps.length; index++) {
+        if (startSteps[index] == step) {
+          cluster.getNode(index).start();
         }
       }
       workload.submitRequest();

@@ -126,9 +126,9 @@ final class RandomWorkload {
         > 0;
   }
 
-  /** From rules version 4 on, some proposals outlast the faults, so that a lost ballot shows. */
+  /** Some proposals outlast the faults, so that a lost ballot shows. */
   private Duration drawLifetime() {
-    if (RandomScenario.hasRecords(cluster) && random.nextInt(4) == 0) {
+    if (random.nextInt(4) == 0) {
       return Duration.ofSeconds(100);
     }
     return Duration.ofMillis(random.nextInt(500, 15_000));
