@@ -56,9 +56,9 @@ public final class JournaledSigners implements AutoCloseable {
       Path choiceDirectory)
       throws IOException {
     try {
-      RocksChoiceStore store = resources.add(new RocksChoiceStore(choiceDirectory));
+      RocksChoiceStore store = resources.add(openStore(journalFile, choiceDirectory));
       store.bindLedger(genesis.ledgerId());
-      journal = resources.add(createJournal(journalFile, store));
+      journal = resources.add(new SharedSigningJournal(journalFile, store::addCarriedChoices));
       ballotSigner =
           new BallotSigner(
               genesis, scheme, ed25519Key, blsKey, JournaledSigners::drawNonce, journal, store);
@@ -73,20 +73,25 @@ public final class JournaledSigners implements AutoCloseable {
 
   /** Does the slow part of a first start, which needs no genesis. */
   static void convertJournal(Path journalFile, Path choiceDirectory) throws IOException {
-    try (RocksChoiceStore store = new RocksChoiceStore(choiceDirectory);
-        SharedSigningJournal journal = createJournal(journalFile, store)) {
+    try (RocksChoiceStore store = openStore(journalFile, choiceDirectory);
+        SharedSigningJournal journal =
+            new SharedSigningJournal(journalFile, store::addCarriedChoices)) {
       List<BallotJournalRecord> records = new ArrayList<>();
       journal.replay(records::add);
       journal.replace(records);
     }
   }
 
-  private static SharedSigningJournal createJournal(Path file, RocksChoiceStore store) {
-    // Carried choices name no voter, so without their journal they can be those of another node.
-    if (Files.notExists(file)) {
-      store.deleteCarriedChoices();
+  /**
+   * A store without its journal can be a copy of another node's. It can also outlast a ledger that
+   * was restored from a backup, where its numbers mean other proposals.
+   */
+  private static RocksChoiceStore openStore(Path journalFile, Path choiceDirectory)
+      throws IOException {
+    if (Files.notExists(journalFile) && Files.exists(choiceDirectory)) {
+      RocksChoiceStore.moveToOrphan(choiceDirectory, "has no signing journal");
     }
-    return new SharedSigningJournal(file, store::addCarriedChoices);
+    return new RocksChoiceStore(choiceDirectory);
   }
 
   private static Digest drawNonce() {

@@ -65,13 +65,17 @@ final class RocksChoiceStore implements ChoiceStore, AutoCloseable {
           }
         }
       }
-      Path orphan = DurableFiles.findOrphanPath(directory);
-      LOG.warn("choice store {} is corrupt, and moves to {}", directory, orphan);
-      Files.move(directory, orphan);
+      moveToOrphan(directory, "is corrupt");
       return createDatabase(directory);
     } catch (RocksDBException e) {
       throw new IOException("cannot open choice store " + directory + ": " + e.getMessage(), e);
     }
+  }
+
+  static void moveToOrphan(Path directory, String reason) throws IOException {
+    Path orphan = DurableFiles.findOrphanPath(directory);
+    LOG.warn("choice store {} {}, and moves to {}", directory, reason, orphan);
+    Files.move(directory, orphan);
   }
 
   private static RocksDatabase createDatabase(Path directory) throws IOException, RocksDBException {
@@ -158,12 +162,6 @@ final class RocksChoiceStore implements ChoiceStore, AutoCloseable {
           changes.add(new StateChange.Put(toCarriedKey(openingHash), merged.encode()));
         });
     database.writeChanges(Table.STATE, changes, true);
-  }
-
-  void deleteCarriedChoices() {
-    StateChange deletion =
-        new StateChange.DeleteRange(new byte[] {CARRIED_TAG}, new byte[] {CHUNK_TAG});
-    database.writeChanges(Table.STATE, List.of(deletion), true);
   }
 
   @Override

@@ -100,11 +100,12 @@ public final class JournaledSignersTest {
   }
 
   @Test
-  void storedChoicesBindAlsoWithoutTheJournal() throws IOException {
+  void storedChoicesBindAlsoIfTheJournalIsCorrupt() throws IOException {
     try (SignersFixture fixture = new SignersFixture(directory)) {
       assertInstanceOf(
           BallotResult.SignedRecord.class, fixture.sign(fixture.openChunks(CHUNK_COUNT)));
-      Files.delete(fixture.journalFile);
+      fixture.close();
+      Files.write(fixture.journalFile, new byte[0]);
       fixture.restart();
       assertEquals(List.of(), fixture.signers.getVoteRecords());
       assertEquals(new BallotResult.Contradiction(YES), fixture.sign(NO));
@@ -146,24 +147,20 @@ public final class JournaledSignersTest {
     assertTrue(message.contains("is for ledger " + Digest.ZERO), message);
   }
 
-  /** An operator can copy a peer's data directory, except for its journal. */
+  /** The operators go back to a backup, so number 0 belongs to another proposal. */
   @Test
-  void carriedChoicesDoNotOutlastTheirJournal() throws IOException {
-    ChoiceVector choices = TestNetwork.parseChoices("y");
+  void aStoreWithoutItsJournalIsSetAside() throws IOException {
     try (SignersFixture fixture = new SignersFixture(directory)) {
-      fixture.close();
-      try (RocksChoiceStore store = new RocksChoiceStore(fixture.choiceDirectory)) {
-        store.addCarriedChoices(Map.of(Digest.ZERO, choices));
-      }
-      for (Optional<ChoiceVector> expected :
-          List.of(Optional.of(choices), Optional.<ChoiceVector>empty())) {
-        fixture.restart();
-        fixture.close();
-        try (RocksChoiceStore store = new RocksChoiceStore(fixture.choiceDirectory)) {
-          assertEquals(expected, store.findCarriedChoices(Digest.ZERO));
-        }
-        Files.delete(fixture.journalFile);
-      }
+      TestBlock backupHead = fixture.head;
+      assertInstanceOf(
+          BallotResult.SignedRecord.class, fixture.sign(fixture.openChunks(CHUNK_COUNT)));
+      Files.delete(fixture.journalFile);
+      fixture.head = backupHead;
+      fixture.restart();
+      fixture.finalizeBlock(fixture.head.openBatch(1, 1));
+
+      assertInstanceOf(BallotResult.SignedRecord.class, fixture.sign(NO));
+      assertTrue(Files.isDirectory(directory.resolve("choices.orphan")));
     }
   }
 
