@@ -48,6 +48,10 @@ restored disk looks like, which the fence covers. Records after a gap could lack
 
 A corrupt store would stop the signer at each read of that row, so the next start sets it aside. That also drops its intact rows.
 
+A store first outlasted a missing journal, since more binding choices looked safer. That was wrong. Operators who go back to a backup must remove the journals,
+and the stored numbers then mean other proposals, on which the node would sign the old choices without asking its policy. A copy of a peer's directory
+without its journal would also bring that peer's carried choices. So a store without a journal is set aside, and a store names its ledger.
+
 ## Conversion
 
 The old reader now makes two passes in windows of 256 KiB: all checksums, then the records. One pass would store choices from a line that turns out torn.

@@ -9,8 +9,13 @@
 
 **Fix.** The greeting has its own limit of 256 MiB. All other messages keep 64 MiB, and no encoding changes.
 
-**Test.** `RemoteSignerTest.aNodeConnectsToASignerThatHoldsAsManyFullSheetsAsTheQuotasAllow`, seen failing without the fix. It allows 2 minutes for the greeting, and a node 5 s.
+**The heap.** A batch that outlived its epoch could have two sheets, and the file was encoded and decoded in memory. In the default heap of 1 GB,
+that worked for 88 MB of records and failed for 176 MB.
 
-**Open.** A batch that outlives its epoch can have two sheets. The journal file is encoded and decoded in memory, with or without a separate signer. Alone in the default heap of 1 GB,
-that worked for 88 MB of records and failed for 176 MB (`LargeJournalTest.knownIssueTheLargestJournalOfTwoEpochsExceedsTheDefaultHeap`).
-A fix has to stream the file's encoding, decoding and repair. None was tried.
+## Under rules version 4
+
+Choices never cross the channel in bulk, so all messages have one limit again. The journal holds at most 0.6 MB of recent choices, the unresolved openings
+and 16 MiB of appends. An old journal is [streamed into the store](shared-signing-journal.md#conversion) before the signer listens, since a node waits only 5 s for a reply.
+
+**Tests.** `JournaledSignersTest.theLargestJournalOfAnEarlierReleaseIsConvertedInASmallHeap` uses a heap of 64 MB.
+`RemoteBallotsTest.theLargestJournalOfAnEarlierReleaseBindsAfterTheUpgrade` connects with the default timeouts, and failed without the conversion at the start.

@@ -26,3 +26,19 @@ not built: it would save part of that, but could not cross machines.
 Requests are idempotent, so reconnecting looked free. It is unsafe: a signer restored from a backup
 would return with an old journal, and the node would continue without the recovery that detects a
 rollback. The node therefore stops when it loses its signer, and a supervisor restarts it.
+
+It now reconnects if a mirror of the votes [confirms the journal](signer-restart-stops-node.md).
+
+## The genesis
+
+Under rules version 4 the signer verifies the chain, so it needs the genesis.
+
+| Option | Verdict |
+| --- | --- |
+| A `genesis_file` in `signer.json` | Breaks every configuration, and the ceremony creates a signer's directory before a genesis exists |
+| The node sends it once, and the signer stores it | One more file that can be damaged |
+| **The node sends it at each connection** | Chosen. Its hash is the ledger ID, which the signer already stores. |
+
+A signer without a ledger ID still trusts its first node. A false genesis then gets only signatures under another ledger ID, and the real one is refused.
+
+One signer batch can hold 65,536 queued requests, or 64 transitions of megabytes each, so the node splits it. 1,024 of the largest result, a status of 33 KB, fit a frame.

@@ -1,4 +1,4 @@
-# A compromised node makes its signer sign a changed choice (open)
+# A compromised node makes its signer sign a changed choice
 
 **Found by** an independent model-run test of histories. With only a node's TLS key, it had a separate signer sign a yes and then a no, and
 the ledger recorded an offense. It asked for a late record under a false opening hash, or released the open batch and asked in the next epoch.
@@ -6,7 +6,7 @@ the ledger recorded an offense. It asked for a late record under a false opening
 **Cause.** The signer holds no chain. It takes the node's word for the batch of a proposal ID, for the block time, and for which sheets it
 may drop. Its floor makes that safe for votes, and for ballots of one epoch. Rules version 3 added offenses that no floor covers.
 
-**Why it is open.** Two rules were built within the present protocol and journal. Together they refuse both requests of the tests below, but neither was kept:
+**Why it stayed open under rules version 3.** Two rules were built within the present protocol and journal. Together they refuse both requests of the tests below, but neither was kept:
 
 | Rule | Result |
 | --- | --- |
@@ -31,4 +31,13 @@ A fix changes the signer's protocol and journal:
 
 **Effect.** The node that is accused is the compromised one. It could already choose its votes, and a second choice never counts twice.
 
-**Tests.** The two `knownIssue` tests of `ClosedChoicesTest`.
+## Under rules version 4
+
+The signer verifies transitions, finalizations and anchors from the genesis, and keeps each choice by proposal number. No request releases a choice,
+and a record names no opening: its anchor must be on the verified chain. [The ballot signer](ballot-signer.md) has the design.
+
+**Tests**, over the channel of a separate signer: `RemoteBallotsTest.aFalseOpeningGetsNoSecondChoiceSigned` and `noFloorEpochOrFenceReleasesAChoice`.
+The first failed when the signer skipped the check of a finalization, and the second when a new fence cleared the choices.
+`RemoteSignerTest.aSignerTakesOnlyTheGenesisOfItsLedgerId` covers a forged genesis.
+
+**What remains.** A signer that has also lost its disk can sign against a counted ballot for a compromised node.

@@ -3,6 +3,7 @@ package coop.cirrane.cli.ceremony;
 import static coop.cirrane.cli.ceremony.CeremonyFixture.runCommand;
 import static coop.cirrane.node.TestSupport.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -30,6 +31,8 @@ import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.crypto.NativeSignatureScheme;
+import coop.cirrane.ledger.engine.EngineState;
+import coop.cirrane.ledger.voter.Voter;
 import coop.cirrane.node.CirraneNode;
 import coop.cirrane.node.NodeHost;
 import coop.cirrane.node.TestSupport;
@@ -231,6 +234,32 @@ class OperatorWorkflowTest {
     waitForStatus(1, status -> status.phase() == ReplicaStatus.Phase.OBSERVING);
     assertEquals(
         42, passProposal(ProposalType.TARIFF_PARAMETER, "price", "1").snapshot().totalWeight());
+  }
+
+  private Voter getSignerVoter() {
+    CompletableFuture<Voter> voter = new CompletableFuture<>();
+    CirraneNode node = nodes.get(0);
+    node.runOnReplica(
+        _ ->
+            voter.complete(
+                ((EngineState) node.getLedger().getFinalizedState())
+                    .voters()
+                    .getVoter(SIGNER_NODE_INDEX)));
+    return voter.orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
+  }
+
+  /** Each weight change needs the ballot of the node with the separate signer. */
+  @Test
+  void eachStartOfTheSignerLeadsToANewFence() throws IOException {
+    passProposal(ProposalType.WEIGHT_CHANGE, "n1", "11");
+    for (String weight : List.of("10", "11")) {
+      long fenceHeight = getSignerVoter().fenceHeight();
+      signer.close();
+      startSigner();
+      passProposal(ProposalType.WEIGHT_CHANGE, "n1", weight);
+      assertTrue(getSignerVoter().fenceHeight() > fenceHeight);
+    }
+    assertFalse(nodes.get(SIGNER_NODE_INDEX).getTermination().isDone());
   }
 
   @Test
