@@ -37,7 +37,7 @@ The signer verifies transitions, finalizations and anchors from the genesis, and
 and a record names no opening: its anchor must be on the verified chain. [The ballot signer](ballot-signer.md) has the design.
 
 **Tests**, over the channel of a separate signer: `RemoteBallotsTest.aFalseOpeningGetsNoSecondChoiceSigned` and `noFloorEpochOrFenceReleasesAChoice`.
-The first failed when the signer skipped the check of a finalization, and the second when a new fence cleared the choices.
+The first failed when the signer skipped the check of a finalization, and the second when it ignored its choices in the next epoch.
 `RemoteSignerTest.aSignerTakesOnlyTheGenesisOfItsLedgerId` covers a forged genesis.
 
 **What remains.** A signer that has also lost its disk can sign against a counted ballot for a compromised node.

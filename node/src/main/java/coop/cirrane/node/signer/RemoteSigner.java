@@ -24,6 +24,7 @@ import coop.cirrane.node.signer.SignerProtocol.GenesisMessage;
 import coop.cirrane.node.signer.SignerProtocol.Greeting;
 import coop.cirrane.node.signer.SignerProtocol.Reply;
 import coop.cirrane.node.signer.SignerProtocol.VoteRecords;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.Socket;
@@ -119,6 +120,12 @@ public final class RemoteSigner implements SigningService {
     while (true) {
       try {
         return openSession();
+      } catch (EOFException e) {
+        throw new IOException(
+            "cannot connect to the signer at "
+                + address
+                + ": it closed the connection; its log has the cause",
+            e);
       } catch (IOException | DecodingException e) {
         if (!(e instanceof ConnectException) || hasElapsed(timeouts.startup(), startNs)) {
           throw new IOException(

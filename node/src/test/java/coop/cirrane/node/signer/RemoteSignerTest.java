@@ -291,6 +291,19 @@ class RemoteSignerTest {
   }
 
   @Test
+  void aSignerStopsOnTheJournalOfAnotherLedgerUnderAWrongLedgerId() throws IOException {
+    fixture.connect().close();
+    server.close();
+    Files.delete(fixture.getJournalFile().resolveSibling("ledger-id"));
+    fixture.genesis = fixture.network.genesis();
+    server = fixture.startServer(fixture.genesis.ledgerId());
+
+    String message = assertThrows(IOException.class, fixture::connect).getMessage();
+    assertTrue(message.contains("its log has the cause"), message);
+    assertTrue(server.getTermination().isCompletedExceptionally());
+  }
+
+  @Test
   void aMalformedOrOversizedMessageEndsOnlyItsConnection() throws IOException {
     for (int byteCount : new int[] {0, 1, SignerChannel.MAX_MESSAGE_BYTES + 1}) {
       SignerChannel channel = openChannel();
