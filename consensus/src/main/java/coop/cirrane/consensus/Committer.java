@@ -105,7 +105,7 @@ final class Committer {
 
     shared.blockClock.onCommitted();
     shared.fence.onCommitted(executed, head.isPresent());
-    shared.recovery.onCommitted(executed, head);
+    shared.recovery.onCommitted(block, head);
     replica.listener().onCommitted(executed, head);
     if (block.header().closesEpoch()) {
       instance.onBoundaryCommitted(executed);

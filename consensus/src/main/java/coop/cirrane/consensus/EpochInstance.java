@@ -1,16 +1,14 @@
 package coop.cirrane.consensus;
 
-import coop.cirrane.consensus.ballot.BallotCaster;
-import coop.cirrane.consensus.ballot.BallotRelay;
 import coop.cirrane.consensus.casting.CastingEpoch;
 import coop.cirrane.consensus.casting.ConsentCollector;
+import coop.cirrane.consensus.casting.RecordCaster;
 import coop.cirrane.consensus.dissemination.Disseminator;
 import coop.cirrane.consensus.dissemination.PartReceiver;
 import coop.cirrane.consensus.dissemination.Relay;
 import coop.cirrane.consensus.evidence.ClaimExchange;
 import coop.cirrane.consensus.evidence.EquivocationDetector;
 import coop.cirrane.consensus.host.BlockStage;
-import coop.cirrane.consensus.host.Caster;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.LeaderTargets;
 import coop.cirrane.consensus.host.Tuning;
@@ -21,10 +19,8 @@ import coop.cirrane.consensus.ordering.EscalatedInput;
 import coop.cirrane.consensus.ordering.Escalator;
 import coop.cirrane.consensus.ordering.Heartbeats;
 import coop.cirrane.consensus.ordering.InputPipeline;
-import coop.cirrane.consensus.ordering.LegacyInputPipeline;
 import coop.cirrane.consensus.ordering.ProgressMonitor;
 import coop.cirrane.consensus.ordering.Proposer;
-import coop.cirrane.consensus.ordering.RecordInputPipeline;
 import coop.cirrane.consensus.ordering.VoteCollector;
 import coop.cirrane.consensus.ordering.Voter;
 import coop.cirrane.consensus.pacing.Availability;
@@ -33,7 +29,6 @@ import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.EpochCertificate;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.records.RecordSender;
-import coop.cirrane.consensus.recovery.EpochRequester;
 import coop.cirrane.consensus.recovery.QueryLimiter;
 import coop.cirrane.consensus.recovery.Recovery;
 import coop.cirrane.consensus.safety.BlockTree;
@@ -41,7 +36,6 @@ import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.consensus.safety.CommitRule;
 import coop.cirrane.consensus.safety.PendingBlock;
 import coop.cirrane.consensus.safety.VotingRules;
-import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningHistory;
 import coop.cirrane.consensus.sync.BlockFetcher;
@@ -51,7 +45,6 @@ import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.SignedBlock;
-import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Statement;
@@ -79,10 +72,7 @@ final class EpochInstance {
   final CertificateStore certificates;
   final BlockTree tree;
   private final EquivocationDetector detector;
-  private final Caster caster;
-
-  /** The {@link #caster} of rules versions 1 to 3. Later it holds nothing. */
-  private final BallotCaster ballotCaster;
+  private final RecordCaster caster;
 
   private final Pacemaker pacemaker;
   private final Voter voter;
@@ -100,8 +90,7 @@ final class EpochInstance {
   private final RecordSender recordSender;
   private final ConsentCollector consents;
   private final InputPipeline pipeline;
-  private final BallotRelay ballotRelay;
-  private final EpochRequester epochRequester;
+
   private final QueryLimiter queryLimiter;
   private final Proposer proposer;
   private final BlockReceiver receiver;
@@ -151,13 +140,19 @@ final class EpochInstance {
               context.requestAdvance();
             });
     certificateFetcher = new CertificateFetcher(context, certificates, tree);
-    ballotRelay = new BallotRelay(context);
-    ballotCaster =
-        new BallotCaster(context, certificates, tree, ballotRelay, recovery, shared.ownBallots);
     recordSender = new RecordSender(context);
     consents = new ConsentCollector(context, shared.fence);
-    caster = hasRecords() ? shared.recordCaster : ballotCaster;
-    pipeline = createPipeline();
+    caster = shared.recordCaster;
+    pipeline =
+        new InputPipeline(
+            context,
+            tree,
+            shared.blockClock,
+            disseminator,
+            outbox,
+            recordSender,
+            caster::streamOverdueRecords,
+            this::proposeSoon);
     proposer =
         new Proposer(
             context,
@@ -167,11 +162,12 @@ final class EpochInstance {
             pacemaker,
             shared.blockClock,
             pipeline,
+            consents,
             this::onProposed);
     escalatedInput = new EscalatedInput(context, certificates, tree, pacemaker, pipeline);
     submissions = new SubmissionRouter(context, tree, pacemaker, pipeline.getMempool(), outbox);
     queryLimiter = new QueryLimiter(context);
-    epochRequester = new EpochRequester(context, submissions::submitRejoin);
+
     escalator = new Escalator(context, certificates, pacemaker, voter, pipeline, escalatedInput);
     heartbeats = new Heartbeats(context, certificates, pacemaker, availability, voter, proposer);
     monitor =
@@ -183,33 +179,8 @@ final class EpochInstance {
             voter,
             fetcher,
             certificateFetcher,
-            escalatedInput);
-  }
-
-  private boolean hasRecords() {
-    return context.epoch.rulesVersion() >= RulesVersion.FOURTH;
-  }
-
-  private InputPipeline createPipeline() {
-    return hasRecords()
-        ? new RecordInputPipeline(
-            context,
-            tree,
-            shared.blockClock,
-            disseminator,
-            outbox,
-            recordSender,
-            shared.recordCaster::streamOverdueRecords,
-            this::proposeSoon)
-        : new LegacyInputPipeline(
-            context,
-            tree,
-            disseminator,
-            outbox,
-            sentBeforeMs ->
-                ballotCaster.listOverdueInputs(sentBeforeMs, Integer.MAX_VALUE).stream(),
-            consents::findConsent,
-            this::proposeSoon);
+            escalatedInput,
+            consents);
   }
 
   /** Loads what this node stored in this epoch before it started. It verified all of it then. */
@@ -238,17 +209,9 @@ final class EpochInstance {
 
   void startEpoch() {
     outbox.onEpochStarted(context, submissions);
-    if (hasRecords()) {
-      shared.recordCaster.onEpochStarted(
-          new CastingEpoch(context, tree, recordSender, submissions::submitFence));
-    }
-    recovery.onEpochStarted(
-        context,
-        certificates,
-        tree,
-        submissions::submitRejoin,
-        submissions::submitFence,
-        voter::disable);
+    caster.onEpochStarted(new CastingEpoch(context, tree, recordSender, submissions::submitFence));
+    recovery.onEpochStarted(context, certificates, tree, submissions::submitFence, voter::disable);
+
     if (recovery.isComplete()) {
       enableSigning(0);
     }
@@ -295,16 +258,11 @@ final class EpochInstance {
         addCertificates(senderIndex, batch.certificates());
         certificateFetcher.continueRequest(senderIndex, batch);
       }
-      case Message.Ballots ballots -> onBallots(senderIndex, ballots);
-      case Message.LateVote vote -> {
-        pipeline.onMessage(senderIndex, vote);
-      }
-      case Message.Submission _, Message.InputSubmission _, Message.Records _ ->
-          pipeline.onMessage(senderIndex, message);
-      case Message.Escalation escalation -> {
-        onEscalation(senderIndex, escalation);
-      }
-      case Message.InputEscalation escalation -> onEscalation(senderIndex, escalation);
+      case Message.Records records -> pipeline.onRecords(senderIndex, records);
+      case Message.InputSubmission submission ->
+          pipeline.onSubmission(senderIndex, submission.inputs());
+      case Message.InputEscalation escalation ->
+          escalatedInput.onEscalation(senderIndex, escalation.input());
       case Message.Consent consent -> consents.onConsent(senderIndex, consent.signature());
       case Message.Decline decline -> {
         pacemaker.onDecline(senderIndex, decline.window());
@@ -331,22 +289,6 @@ final class EpochInstance {
     scheduleAdvance();
   }
 
-  private void onBallots(int senderIndex, Message.Ballots ballots) {
-
-    if (ballots.isForRelay()) {
-      ballotRelay.forwardSets(senderIndex, ballots.sets());
-    } else {
-      pipeline.onMessage(senderIndex, ballots);
-    }
-  }
-
-  /** A leader admits an escalated input like any other. */
-  private void onEscalation(int senderIndex, Message escalation) {
-    if (pipeline.admitEscalation(senderIndex, escalation)) {
-      escalatedInput.offerInput(senderIndex, escalation);
-    }
-  }
-
   private void onProposed(PendingBlock pending) {
     BlockHeader header = pending.header();
     // A commit during the signing can have dropped the parent.
@@ -371,7 +313,6 @@ final class EpochInstance {
   private void onExecuted(PendingBlock pending) {
     if (pending.getExecuted() != null && !pending.header().isTail()) {
       context.replica.listener().onBlockStage(pending.view(), BlockStage.EXECUTED);
-      caster.onExecuted(pending.getExecuted());
     }
   }
 
@@ -468,7 +409,7 @@ final class EpochInstance {
 
   void signDueVotes() {
     // Ballots go first: they take little time, and the check of the block would share their core.
-    caster.castBallots(isSigningEnabled() && !consents.isActive());
+    caster.castBallots(isSigningEnabled());
     voter.signDueVotes();
   }
 
@@ -533,7 +474,6 @@ final class EpochInstance {
     claimExchange.onCommitted(executed);
     tree.prune();
     caster.onCommitted(executed);
-    pipeline.onCommitted(executed);
 
     submissions.onCommitted(block, head);
   }
@@ -551,7 +491,7 @@ final class EpochInstance {
         context,
         voter.hasRefusedBlockTime()
             || pacemaker.isViewOverdue()
-            || ballotCaster.areBallotsMissingWindows()
+            || caster.isMissingWindows(targets)
             || (context.leadsWithin(certificates.getCurrentWindow(), Tuning.UPCOMING_WINDOW_COUNT)
                 && !heartbeats.isBusyLeader()));
     context.requestAdvance();
@@ -561,8 +501,7 @@ final class EpochInstance {
     caster.runMaintenance();
     consents.runMaintenance();
     pipeline.runMaintenance();
-    ballotRelay.runMaintenance();
-    epochRequester.runMaintenance(ballotCaster.hasUnsignableChoice());
+
     claimExchange.runMaintenance();
     collector.prune();
   }
@@ -574,19 +513,6 @@ final class EpochInstance {
   void onBoundaryCommitted(ExecutedBlock executed) {
     caster.onCommitted(executed);
     context.close();
-  }
-
-  boolean hasChoice(DeferredChoice choice) {
-    return ballotCaster.hasChoice(choice);
-  }
-
-  boolean hasUnaskedFinalBatches() {
-    return ballotCaster.hasUnaskedFinalBatches();
-  }
-
-  void castBallots(List<DeferredChoice> choices) {
-    ballotCaster.addChoices(choices);
-    scheduleAdvance();
   }
 
   boolean castChoices(RangeChoices choices) {
@@ -601,7 +527,7 @@ final class EpochInstance {
   }
 
   Optional<Message> answerBarrier(Message.BarrierQuery query) {
-    return isVoting()
+    return getPhase().isVoting()
         ? Optional.of(
             new Message.BarrierReply(
                 context.getEpochNumber(), query.nonce(), certificates.findHighestNotarization()))
@@ -619,24 +545,15 @@ final class EpochInstance {
         new Message.RecoveryReply(
             context.getEpochNumber(),
             query.nonce(),
-            isVoting(),
+            getPhase().isVoting(),
             recovery.getHighestWindow(context.getEpochNumber(), certificates.getCurrentWindow()),
             certificates.getHighestCertificates(),
-            claimExchange.findVotes(senderIndex),
-            List.of()));
+            claimExchange.findVotes(senderIndex)));
   }
 
   /** A forced node votes before this holds. */
   boolean isSigningEnabled() {
     return voter.isEnabled() && recovery.isComplete();
-  }
-
-  void reserveCarriedBatches() {
-    ballotCaster.reserveCarriedBatches();
-  }
-
-  long getLowestUnreservedView() {
-    return ballotCaster.getLowestUnreservedView();
   }
 
   /**
@@ -668,12 +585,8 @@ final class EpochInstance {
         nullifiedWindowCount,
         pacemaker.getTimeoutMs(),
         shared.clockProbe.getOffsetMs(),
-        availability.findDeclineReason());
-  }
-
-  private boolean isVoting() {
-    ReplicaStatus.Phase phase = getPhase();
-    return phase == ReplicaStatus.Phase.READY || phase == ReplicaStatus.Phase.CATCHING_UP;
+        availability.findDeclineReason(),
+        consents.findStatus());
   }
 
   ReplicaStatus.Phase getPhase() {
@@ -686,8 +599,12 @@ final class EpochInstance {
     if (!recovery.isComplete()) {
       return ReplicaStatus.Phase.RECOVERING;
     }
-    return CatchUpRules.isLagging(certificates) || recovery.isLedgerBehindJournal()
-        ? ReplicaStatus.Phase.CATCHING_UP
-        : ReplicaStatus.Phase.READY;
+    if (CatchUpRules.isLagging(certificates) || recovery.isLedgerBehindJournal()) {
+      return ReplicaStatus.Phase.CATCHING_UP;
+    }
+    if (consents.isActive()) {
+      return ReplicaStatus.Phase.UPGRADING;
+    }
+    return caster.needsFence() ? ReplicaStatus.Phase.FENCING : ReplicaStatus.Phase.READY;
   }
 }

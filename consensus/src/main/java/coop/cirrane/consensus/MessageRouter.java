@@ -84,10 +84,6 @@ final class MessageRouter {
   private static boolean isUsefulDuringReplay(EpochInstance instance, Message message) {
     return switch (message) {
       case Message.Vote _,
-          Message.Ballots _,
-          Message.LateVote _,
-          Message.Submission _,
-          Message.Escalation _,
           Message.Records _,
           Message.InputSubmission _,
           Message.InputEscalation _,

@@ -1,13 +1,12 @@
 package coop.cirrane.consensus;
 
-import coop.cirrane.consensus.ballot.OwnBallots;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.recovery.Recovery;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.vote.EpochView;
-import coop.cirrane.core.vote.Views;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -15,22 +14,17 @@ import java.util.Optional;
  * redundant.
  */
 final class Pruner {
-  /**
-   * Raising the floor rewrites the journal, which is worth it less often the more batches it holds.
-   */
-  private static final int JOURNAL_BATCHES_PER_WINDOW = 512;
 
   private final ReplicaContext replica;
-  private final OwnBallots ownBallots;
+
   private final Recovery recovery;
   private EpochView blockFloor = EpochView.FIRST;
-  private EpochView journalFloor = EpochView.FIRST;
+
   private boolean isSyncing;
 
-  Pruner(ReplicaContext replica, OwnBallots ownBallots, Recovery recovery) {
+  Pruner(ReplicaContext replica, Recovery recovery) {
     this.recovery = recovery;
     this.replica = replica;
-    this.ownBallots = ownBallots;
   }
 
   /**
@@ -47,15 +41,7 @@ final class Pruner {
     if (!blockFloor.isBefore(floor)) {
       return;
     }
-    if (instance.isSigningEnabled()) {
-      instance.reserveCarriedBatches();
-    }
-    Optional<SigningRequest> request =
-        instance.isSigningEnabled()
-            ? createRequestIfDue(
-                new EpochView(epochNumber, Math.min(headView, instance.getLowestUnreservedView()))
-                    .toWindowStart())
-            : Optional.empty();
+    boolean wasSigning = instance.isSigningEnabled();
     isSyncing = true;
     replica
         .host()
@@ -65,22 +51,9 @@ final class Pruner {
               blockFloor = floor;
               replica.host().pruneBlocks(floor);
               // A new floor would make a journal usable that has turned out stale meanwhile.
-              if (recovery.isComplete()) {
-                request.ifPresent(raise -> replica.host().sign(raise, _ -> {}));
+              if (wasSigning && recovery.isComplete()) {
+                replica.host().sign(new SigningRequest.RaiseFloor(floor, List.of()), _ -> {});
               }
             });
-  }
-
-  private Optional<SigningRequest> createRequestIfDue(EpochView floor) {
-    long windowCount = Views.getWindow(floor.view()) - Views.getWindow(journalFloor.view());
-    if (floor.epoch() == journalFloor.epoch()
-        && windowCount * JOURNAL_BATCHES_PER_WINDOW <= ownBallots.getJournalBatchCount()) {
-      return Optional.empty();
-    }
-    journalFloor = floor;
-    SigningRequest request =
-        ownBallots.raiseFloor(floor, replica.getFinalizedState(), replica.policy()::needsSheet);
-    ownBallots.storeChoices(replica.host());
-    return Optional.of(request);
   }
 }

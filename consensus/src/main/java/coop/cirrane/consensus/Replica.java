@@ -3,9 +3,9 @@ package coop.cirrane.consensus;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import coop.cirrane.consensus.host.BallotPolicy;
 import coop.cirrane.consensus.host.Host;
 import coop.cirrane.consensus.host.NodeIdentity;
+import coop.cirrane.consensus.host.PagePolicy;
 import coop.cirrane.consensus.host.ReplicaConfig;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.ReplicaListener;
@@ -15,11 +15,9 @@ import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.read.BarrierResult;
 import coop.cirrane.consensus.read.Reachability;
 import coop.cirrane.consensus.recovery.RecoveryStatus;
-import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.consensus.signing.JournalRecord;
-import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.api.ClusterStatus;
 import coop.cirrane.core.block.SignedBlock;
-import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
@@ -32,7 +30,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +47,7 @@ public final class Replica {
       ReplicaConfig config,
       SignatureScheme scheme,
       Ledger ledger,
-      BallotPolicy policy,
+      PagePolicy policy,
       Host host,
       ReplicaListener listener) {
     replica = new ReplicaContext(identity, config, scheme, ledger, policy, host, listener);
@@ -115,16 +112,6 @@ public final class Replica {
   }
 
   /**
-   * Casts choices that the policy has deferred, on proposals that final blocks have opened. A
-   * position's first choice stands, one after the outcome is recorded as late, and one after the
-   * deadline is dropped. The cost follows the size of {@code choices}.
-   */
-  public void castBallots(List<DeferredChoice> choices) {
-    StepLoop started = getLoop();
-    started.runStep(() -> started.getInstance().castBallots(choices));
-  }
-
-  /**
    * Casts choices that the {@link PagePolicy} has deferred, on numbers that final blocks have
    * opened. A number's first choice stands, and one after the deadline is dropped. Returns false if
    * the caller must repeat the call later, because this node has no vote or too many choices await
@@ -148,28 +135,6 @@ public final class Replica {
   /** Returns whether the policy has yet to be asked about a final page with an open proposal. */
   public boolean hasUnvisitedOpenPages() {
     return getLoop().getShared().recordCaster.hasUnvisitedOpenPages();
-  }
-
-  /**
-   * Returns whether this node holds any choice on the proposal of {@code choice}, signed or not.
-   */
-  public boolean hasChoice(DeferredChoice choice) {
-    return getLoop().getInstance().hasChoice(choice);
-  }
-
-  /** Returns this node's choice on the proposal of {@code choice}, or a blank if it holds none. */
-  public Choice getKnownChoice(DeferredChoice choice) {
-    return getLoop().getShared().ownBallots.getKnownChoice(choice);
-  }
-
-  /** Returns those of {@code openingHashes} on which no deferred choice awaits a block. */
-  public Set<Digest> selectRecordedBatches(Set<Digest> openingHashes) {
-    return getLoop().getShared().ownBallots.selectRecordedBatches(openingHashes);
-  }
-
-  /** Returns whether the policy has yet to see a final batch, after a start or an epoch change. */
-  public boolean hasUnaskedFinalBatches() {
-    return getLoop().getInstance().hasUnaskedFinalBatches();
   }
 
   /**
@@ -237,14 +202,19 @@ public final class Replica {
 
   /** Returns why this node refuses every submission at present, if it does. */
   public Optional<Rejection> checkAvailability() {
-    ReplicaStatus.Phase phase = getLoop().getInstance().getPhase();
-    return phase == ReplicaStatus.Phase.READY
-        ? Optional.empty()
-        : Optional.of(
-            new Rejection(
-                Rejection.Code.UNAVAILABLE,
-                "this node accepts no submissions while it is "
-                    + phase.name().toLowerCase(Locale.ROOT)));
+    if (getLoop().getInstance().getPhase() == ReplicaStatus.Phase.READY) {
+      return Optional.empty();
+    }
+    ReplicaStatus status = getStatus();
+    String cause =
+        status
+            .upgrade()
+            .filter(_ -> status.phase() == ReplicaStatus.Phase.UPGRADING)
+            .map(ClusterStatus.Upgrade::describeWait)
+            .orElse("it is " + status.phase().name().toLowerCase(Locale.ROOT));
+    return Optional.of(
+        new Rejection(
+            Rejection.Code.UNAVAILABLE, "this node accepts no submissions while " + cause));
   }
 
   private Optional<Rejection> submitToOutbox(Function<Outbox, Optional<Rejection>> addItem) {

@@ -1,6 +1,7 @@
 package coop.cirrane.consensus;
 
 import coop.cirrane.consensus.pacing.ClockProbe;
+import coop.cirrane.core.api.ClusterStatus;
 import java.util.Optional;
 
 /**
@@ -10,6 +11,7 @@ import java.util.Optional;
  * @param viewTimeoutMs the current timeout, which failures of successive leaders raise
  * @param clockOffsetMs how far this node's clock is ahead of its peers' clocks; negative if behind
  * @param declineReason why this node leaves its windows to other leaders, if it does
+ * @param upgrade present in an epoch of rules versions 1 to 3
  */
 public record ReplicaStatus(
     Phase phase,
@@ -22,7 +24,8 @@ public record ReplicaStatus(
     long nullifiedWindowCount,
     long viewTimeoutMs,
     long clockOffsetMs,
-    Optional<String> declineReason) {
+    Optional<String> declineReason,
+    Optional<ClusterStatus.Upgrade> upgrade) {
   /** Describes a clock that keeps this node from voting. */
   public Optional<String> findClockFault() {
     return ClockProbe.describeFault(clockOffsetMs);
@@ -36,8 +39,22 @@ public record ReplicaStatus(
     RECOVERING,
     /** It votes, but is too far behind to serve clients. */
     CATCHING_UP,
+    /** It orders blocks and serves reads, but the ledger takes no input before its upgrade. */
+    UPGRADING,
+    /** It orders blocks and serves reads, but casts no ballot until its fence is final. */
+    FENCING,
     READY,
     /** It saw conflicting finalizations. */
-    HALTED
+    HALTED;
+
+    /** Returns whether the node votes on blocks and answers read barriers. */
+    public boolean isVoting() {
+      return this != OBSERVING && this != RECOVERING && this != HALTED;
+    }
+
+    /** Returns whether the node votes on the newest blocks. */
+    public boolean isUpToDate() {
+      return isVoting() && this != CATCHING_UP;
+    }
   }
 }

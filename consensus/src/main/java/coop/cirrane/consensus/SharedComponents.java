@@ -1,6 +1,5 @@
 package coop.cirrane.consensus;
 
-import coop.cirrane.consensus.ballot.OwnBallots;
 import coop.cirrane.consensus.casting.OwnFence;
 import coop.cirrane.consensus.casting.RecordCaster;
 import coop.cirrane.consensus.evidence.ClaimLog;
@@ -40,7 +39,6 @@ final class SharedComponents {
   final RetentionClock retentionClock = new RetentionClock();
   final ClaimLog claimLog;
 
-  final OwnBallots ownBallots;
   final OwnFence fence;
   final RecordCaster recordCaster;
 
@@ -54,7 +52,6 @@ final class SharedComponents {
     recovery = new Recovery(replica, journalRecords, fence);
     claimLog = new ClaimLog(replica, retentionClock, outbox::streamEvidence);
 
-    ownBallots = new OwnBallots(journalRecords);
     barriers = new ReadBarriers(replica);
     blockServer = new BlockServer(replica);
     delays = new StepDelays(replica.host(), replica.config().viewTimeoutMs());

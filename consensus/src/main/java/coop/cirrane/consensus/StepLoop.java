@@ -61,7 +61,7 @@ final class StepLoop {
         new ClaimRouter(shared.retentionClock, shared.claimLog, this::createClosedExchange);
 
     router = new MessageRouter(shared, committer, claimRouter);
-    pruner = new Pruner(replica, shared.ownBallots, shared.recovery);
+    pruner = new Pruner(replica, shared.recovery);
 
     claimServices =
         new ClaimExchange.Services(
@@ -255,7 +255,7 @@ final class StepLoop {
         nowMs - tickMs, instance.context.isLeader(instance.certificates.getCurrentWindow()));
     tickMs = nowMs;
     shared.chainSync.tick(
-        instance.context, instance.certificates, instance.getPhase() != ReplicaStatus.Phase.READY);
+        instance.context, instance.certificates, !instance.getPhase().isUpToDate());
     shared.recovery.tick().ifPresent(instance::enableSigning);
     shared.forkDetector.tick(instance.context);
     if (nowMs - maintenanceMs >= Tuning.MAINTENANCE_INTERVAL_MS) {

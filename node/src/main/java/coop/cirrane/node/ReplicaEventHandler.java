@@ -3,9 +3,11 @@ package coop.cirrane.node;
 import coop.cirrane.consensus.host.NodeIdentity;
 import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.consensus.protocol.EpochCertificate;
+import coop.cirrane.core.block.UpgradeConsent;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.MemberInfo;
 import coop.cirrane.core.epoch.NodeInfo;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.UnsupportedRulesException;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.crypto.KnownKeyScheme;
@@ -45,10 +47,10 @@ record ReplicaEventHandler(
         epoch.snapshot().nodeCount(),
         epoch.snapshot().totalWeight(),
         epoch.rulesVersion());
-    if (epoch.isVersion1()) {
+    if (epoch.rulesVersion() < RulesVersion.LATEST) {
       LOG.info(
-          "nodes with weight {} must run this release to upgrade the ledger; until then this node commits nothing new",
-          epoch.getCommitQuorum());
+          "nodes with weight {} must run this release to upgrade the ledger; until then this node accepts no submission and casts no ballot",
+          UpgradeConsent.getRequiredWeight(epoch));
     }
     if (identity.findIndex(epoch.snapshot()) < 0) {
       LOG.warn(

@@ -55,7 +55,7 @@ class BacklogOrderTest extends ClusterTest {
   @Test
   void aBoundaryDoesNotSuspendManualVoting() {
     List<Boolean> results = new ArrayList<>();
-    cluster.getNode(0).execute(replica -> results.add(replica.hasUnaskedFinalBatches()));
+    cluster.getNode(0).execute(replica -> results.add(replica.hasUnvisitedOpenPages()));
     cluster.runUntil("the replica answers", TIMEOUT, () -> !results.isEmpty());
     assertTrue(askedProposals.size() < BATCH_COUNT);
     assertEquals(List.of(false), results);

@@ -244,7 +244,7 @@ class LostJournalsTest extends ClusterTest {
                 peerIds,
                 message instanceof Message.RecoveryReply reply
                     ? new Message.RecoveryReply(
-                        reply.epoch(), reply.nonce(), true, 60, List.of(), List.of(), List.of())
+                        reply.epoch(), reply.nonce(), true, 60, List.of(), List.of())
                     : message);
           }
         };

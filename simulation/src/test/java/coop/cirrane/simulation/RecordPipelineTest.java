@@ -188,7 +188,7 @@ class RecordPipelineTest extends ClusterTest {
                 sent ->
                     sent.getValue()
                         < sentMsById.getOrDefault(
-                                new PartId(sent.getKey().view(), PartId.COMPACT_BLOCK_INDEX), 0L)
+                                new PartId(sent.getKey().view(), PartId.OUTLINE_INDEX), 0L)
                             - 5)
             .count();
     assertTrue(3 * earlyCount > sentMsById.size(), earlyCount + " of " + sentMsById.size());

@@ -42,8 +42,7 @@ class ResumeTest extends ClusterTest {
           process.transmit(
               peerIds,
               isLying && message instanceof RecoveryReply reply
-                  ? new RecoveryReply(
-                      reply.epoch(), reply.nonce(), false, 0, List.of(), List.of(), List.of())
+                  ? new RecoveryReply(reply.epoch(), reply.nonce(), false, 0, List.of(), List.of())
                   : message);
         }
       };

@@ -109,7 +109,7 @@ class StreamingTest extends ClusterTest {
   }
 
   private static boolean isInputPart(Message message) {
-    return message instanceof Message.Part sent && !sent.part().id().isCompactBlock();
+    return message instanceof Message.Part sent && !sent.part().id().isOutline();
   }
 
   private boolean hasEvent(String text) {

@@ -18,7 +18,7 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "status",
     description =
-        "Show the weight that a node reaches against each threshold. Exits with 1 if a type cannot pass, the ledger's time is ahead of the clocks, or the node's policy or webhook is broken.")
+        "Show the weight that a node reaches against each threshold. Exits with 1 if a type cannot pass, the ledger awaits its upgrade, its time is ahead of the clocks, or the node's policy or webhook is broken.")
 public final class StatusCommand implements Callable<Integer> {
   @Mixin private Output output;
   @Mixin private ConnectionOptions connection;
@@ -31,6 +31,7 @@ public final class StatusCommand implements Callable<Integer> {
       return status.thresholds().stream().allMatch(threshold -> threshold.missingWeight() == 0)
               && Optional.ofNullable(status.ballots()).flatMap(BallotHealth::findFault).isEmpty()
               && status.ledgerLeadMs() == null
+              && status.upgrade() == null
           ? ExitCode.SUCCESS
           : ExitCode.NEGATIVE_RESULT;
     }

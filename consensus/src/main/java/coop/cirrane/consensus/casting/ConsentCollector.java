@@ -4,6 +4,7 @@ import coop.cirrane.consensus.ballotsigning.BallotRequest;
 import coop.cirrane.consensus.ballotsigning.BallotResult;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.core.api.ClusterStatus;
 import coop.cirrane.core.block.UpgradeConsent;
 import coop.cirrane.core.epoch.NodeSet;
 import coop.cirrane.core.epoch.RulesVersion;
@@ -12,25 +13,31 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
- * The consents to end one epoch of rules versions 1 to 3. A consenting node sends its own to the
- * leaders, and builds the upgrade when it leads and holds the required weight.
+ * The consents to end one epoch of rules versions 1 to 3. Every node collects them: a leader to
+ * build the upgrade, and the others to replace a leader that does not. A node consents also while
+ * it recovers, since a consent contradicts no signature.
  */
 public final class ConsentCollector {
+  /** The peers, apart from the leaders, that get this node's consent in one maintenance. */
+  private static final int PEER_COUNT_PER_ROUND = 32;
+
   private final EpochContext context;
   private final OwnFence fence;
 
   private final Map<Integer, BlsSignature> signaturesByNode = new TreeMap<>();
   private long weight;
   private boolean isSigning;
+  private int nextPeerIndex;
 
   public ConsentCollector(EpochContext context, OwnFence fence) {
     this.context = context;
     this.fence = fence;
   }
 
-  /** Returns whether this node waits for the upgrade, and so casts no ballot in this epoch. */
+  /** Returns whether the epoch awaits the upgrade. */
   public boolean isActive() {
     return context.epoch.rulesVersion() < RulesVersion.FOURTH;
   }
@@ -42,8 +49,12 @@ public final class ConsentCollector {
     }
     BlsSignature own = signaturesByNode.get(context.selfIndex);
     if (own != null) {
+      IntStream peers =
+          IntStream.range(nextPeerIndex, nextPeerIndex + PEER_COUNT_PER_ROUND)
+              .map(index -> index % context.getNodeCount());
+      nextPeerIndex = (nextPeerIndex + PEER_COUNT_PER_ROUND) % context.getNodeCount();
       context.send(
-          context.getTargets().streamLeadersAfter(-1, context.schedule),
+          IntStream.concat(context.getTargets().streamLeadersAfter(-1, context.schedule), peers),
           new Message.Consent(context.getEpochNumber(), own));
     } else if (!isSigning && fence.chain.advanceEpoch()) {
       isSigning = true;
@@ -82,11 +93,30 @@ public final class ConsentCollector {
     return isValid;
   }
 
+  public boolean hasRequiredWeight() {
+    return weight > 0 && weight >= UpgradeConsent.getRequiredWeight(context.epoch);
+  }
+
+  /** Returns empty from rules version 4 on. */
+  public Optional<ClusterStatus.Upgrade> findStatus() {
+    if (!isActive()) {
+      return Optional.empty();
+    }
+    List<String> missingNodeIds =
+        context
+            .schedule
+            .streamNodesByWeight()
+            .filter(index -> !signaturesByNode.containsKey(index))
+            .mapToObj(context::getNodeId)
+            .toList();
+    return Optional.of(
+        new ClusterStatus.Upgrade(
+            weight, UpgradeConsent.getRequiredWeight(context.epoch), missingNodeIds));
+  }
+
   /** Returns empty until the consents have the weight that the upgrade needs. */
   public Optional<UpgradeConsent> findConsent() {
-    return weight > 0 && weight >= UpgradeConsent.getRequiredWeight(context.epoch)
-        ? aggregate(signaturesByNode)
-        : Optional.empty();
+    return hasRequiredWeight() ? aggregate(signaturesByNode) : Optional.empty();
   }
 
   private Optional<UpgradeConsent> aggregate(Map<Integer, BlsSignature> signatures) {

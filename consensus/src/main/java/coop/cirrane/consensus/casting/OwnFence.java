@@ -96,9 +96,13 @@ public final class OwnFence {
     submitIfDue(context, sink);
   }
 
-  /** Signs a missing fence, or repeats one that is overdue. Requires a vote in the epoch. */
+  /**
+   * Signs a missing fence, or repeats one that is overdue. Requires a vote in the epoch. Rules
+   * versions 1 to 3 have no fence.
+   */
   void submitIfDue(EpochContext context, Sink sink) {
-    if (replica.getNowMs() - submittedMs < Tuning.REJOIN_INTERVAL_MS) {
+    if (!(replica.getFinalizedState() instanceof EngineState finalized)
+        || replica.getNowMs() - submittedMs < Tuning.REJOIN_INTERVAL_MS) {
       return;
     }
     if (state instanceof Signed(Fence fence)) {
@@ -106,7 +110,7 @@ public final class OwnFence {
       sink.submitFence(fence, true);
     } else if (state instanceof Missing && chain.advanceEpoch()) {
       submittedMs = replica.getNowMs();
-      Voters voters = ((EngineState) replica.getFinalizedState()).voters();
+      Voters voters = finalized.voters();
       sendRequest(
           new BallotRequest.SignFence(voters.getVoter(context.selfIndex).nonce()),
           result -> onSigned(context, sink, ((BallotResult.SignedFence) result).fence()));

@@ -55,6 +55,11 @@ final class PendingRecords {
   private final OwnChoices choices;
   private final Set<PendingRecord> records = new LinkedHashSet<>();
 
+  /** The last window that began with an unrecorded ballot, and whether the one before did too. */
+  private long missedWindow = Long.MIN_VALUE;
+
+  private boolean hasMissedTwice;
+
   PendingRecords(OwnChoices choices) {
     this.choices = choices;
   }
@@ -124,6 +129,7 @@ final class PendingRecords {
       }
       RecordRefusal refusal = epoch.getTipState().checkRecord(signed.record(), 0).orElse(null);
       if (refusal == null) {
+        checkArrival(record, targets);
         dueBySentWindow
             .computeIfAbsent(isOverdue ? -1 : record.sentWindow, _ -> new ArrayList<>())
             .add(signed);
@@ -134,6 +140,21 @@ final class PendingRecords {
       }
     }
     dueBySentWindow.forEach((window, due) -> epoch.sender().sendDirectly(due, targets, window));
+  }
+
+  /** A leader may keep a late record beyond its window, so that one shows no delay. */
+  private void checkArrival(PendingRecord record, LeaderTargets targets) {
+    long window = targets.currentWindow();
+    if (record.bucket != TokenBucket.LATE
+        && targets.getArrivalWindow(record.sentWindow) < window
+        && missedWindow != window) {
+      hasMissedTwice = missedWindow == window - 1;
+      missedWindow = window;
+    }
+  }
+
+  boolean isMissingWindows(LeaderTargets targets) {
+    return hasMissedTwice && !records.isEmpty() && missedWindow == targets.currentWindow();
   }
 
   /** Drops the choices that have expired in old records, which no commit reports. */

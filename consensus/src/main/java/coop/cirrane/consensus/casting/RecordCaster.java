@@ -3,7 +3,6 @@ package coop.cirrane.consensus.casting;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import coop.cirrane.consensus.host.Caster;
 import coop.cirrane.consensus.host.LeaderTargets;
 import coop.cirrane.consensus.safety.PendingBlock;
 import coop.cirrane.core.range.RangeChoices;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * {@link OwnChoices}, through the {@link RecordSigner} into {@link PendingRecords}, and leaves when
  * the final tally has it. Nothing is signed before the {@link OwnFence} is final.
  */
-public final class RecordCaster implements Caster {
+public final class RecordCaster {
   /** What belongs to one voter with one pair of keys. A successor inherits none of it. */
   private final class VoterBallots {
     final int voterNumber;
@@ -55,9 +54,13 @@ public final class RecordCaster implements Caster {
     return requireNonNull(epoch, "no epoch has started");
   }
 
+  /** An epoch of rules versions 1 to 3 leaves this caster without a vote. */
   public void onEpochStarted(CastingEpoch started) {
     epoch = started;
-    int selfIndex = started.getSelfIndex();
+    int selfIndex =
+        started.context().replica.getFinalizedState() instanceof EngineState
+            ? started.getSelfIndex()
+            : -1;
     int voterNumber =
         selfIndex < 0 ? -1 : started.context().epoch.snapshot().getVoterNumber(selfIndex);
     if (ballots != null
@@ -102,7 +105,7 @@ public final class RecordCaster implements Caster {
     return ballots != null && ballots.collector.hasUnvisitedOpenPages();
   }
 
-  @Override
+  /** Follows every commit, that of a boundary block included. */
   public void onCommitted(ExecutedBlock executed) {
     if (ballots != null) {
       BlockOutcome outcome = (BlockOutcome) executed;
@@ -115,19 +118,27 @@ public final class RecordCaster implements Caster {
     }
   }
 
-  @Override
+  /**
+   * Returns whether a ballot would wait for a fence. A node that has lost its fence signs another
+   * only for a ballot, so that two processes with one key do not replace each other's for ever.
+   */
+  public boolean needsFence() {
+    return ballots != null
+        && !fence.isConfirmed()
+        && (!ballots.hasFenced
+            || ballots.collector.hasUnvisitedPages()
+            || ballots.choices.getByteCount() > 0);
+  }
+
+  /** Signs the ballots that are due. {@code isRecovered} is whether the node votes on blocks. */
   public void castBallots(boolean isRecovered) {
     CastingEpoch current = getEpoch();
     if (ballots == null || current.context().isReplaying()) {
       return;
     }
     if (!fence.isConfirmed()) {
-      // Until it is complete, the recovery submits the fence. Two processes with one key do not
-      // replace each other's fence while neither has a ballot to cast.
-      if (isRecovered
-          && (!ballots.hasFenced
-              || ballots.collector.hasUnvisitedPages()
-              || ballots.choices.getByteCount() > 0)) {
+      // Until it is complete, the recovery submits the fence.
+      if (isRecovered && needsFence()) {
         fence.submitIfDue(current.context(), current.fenceSink());
       }
       return;
@@ -145,15 +156,19 @@ public final class RecordCaster implements Caster {
     }
   }
 
-  @Override
+  /** Sends the unrecorded ballots to the leaders that lack them, or again if they are overdue. */
   public void resendBallots(LeaderTargets targets) {
     if (ballots != null && !getEpoch().context().isReplaying()) {
       ballots.records.resendRecords(getEpoch(), targets);
     }
   }
 
+  /** Returns whether records keep missing their windows, as they do behind an unmeasured delay. */
+  public boolean isMissingWindows(LeaderTargets targets) {
+    return ballots != null && ballots.records.isMissingWindows(targets);
+  }
+
   /** A head costs the signer a pairing, and it needs one only to shorten its journal. */
-  @Override
   public void runMaintenance() {
     if (ballots != null && fence.isConfirmed()) {
       fence.chain.advanceHead();

@@ -7,7 +7,6 @@ import coop.cirrane.consensus.protocol.BlockOutline;
 import coop.cirrane.consensus.protocol.BlockPart;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.PartId;
-import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.SignedBlock;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -19,25 +18,22 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * One compact block and the repair of its parts. A node requests a late part from the nodes that
- * sent it the compact block, and serves those to which it sent it, each once. A request thus climbs
- * the block's own two paths as far as the part is missing, at most to the leader.
+ * One outline and the repair of its parts. A node requests a late part from the nodes that sent it
+ * the outline, and serves those to which it sent it, each once. A request thus climbs the block's
+ * own two paths as far as the part is missing, at most to the leader.
  */
 final class BlockAssembly {
-  /** How long a part may follow a later one, or its compact block. */
+  /** How long a part may follow a later one, or its outline. */
   private static final long REPAIR_DELAY_MS = 25;
 
   /** Many missing parts are probably queued behind each other, so each prolongs the wait. */
   private static final long REPAIR_DELAY_MS_PER_PART = 4;
 
-  /** Decoded inputs keep their parts in memory, so a block with more than this drops them. */
-  private static final int MAX_UNUSED_PART_BYTES = 256 << 10;
-
   final BlockPart part;
   final BlockOutline outline;
 
   private final EpochContext context;
-  private final PartFormat format;
+
   private final PartStore store;
 
   /** By missing part, the nodes that have requested it. */
@@ -47,14 +43,10 @@ final class BlockAssembly {
   private final BitSet unservedRecipients = new BitSet();
   private boolean isRepairing;
 
-  BlockAssembly(
-      EpochContext context,
-      PartFormat format,
-      PartStore store,
-      BlockPart part,
-      BlockOutline outline) {
+  BlockAssembly(EpochContext context, PartStore store, BlockPart part, BlockOutline outline) {
+
     this.context = context;
-    this.format = format;
+
     this.store = store;
     this.part = part;
     this.outline = outline;
@@ -154,30 +146,20 @@ final class BlockAssembly {
   /** Returns nothing if a part has been evicted, or if the leader sent parts that do not match. */
   Optional<SignedBlock> assembleBlock() {
     return findParts()
-        .flatMap(
-            parts ->
-                format
-                    .assembleBlock(outline, Lists.transform(parts, HeldPart::content))
-                    .map(signed -> releaseUnusedParts(signed, parts)));
-  }
-
-  private static SignedBlock releaseUnusedParts(SignedBlock signed, List<HeldPart> parts) {
-    long partBytes = parts.stream().mapToLong(held -> held.part().payload().length).sum();
-    return partBytes <= 2L * signed.block().getBodyByteCount() + MAX_UNUSED_PART_BYTES
-        ? signed
-        : new SignedBlock(signed.block().withoutDecodedBody(), signed.signature());
+        .filter(parts -> parts.stream().allMatch(held -> held.segment() != null))
+        .flatMap(parts -> outline.assemble(Lists.transform(parts, HeldPart::segment)));
   }
 
   /**
-   * Returns a check of the result of {@link #assembleBlock} that verifies no part again. It may
-   * fail for an invalid input that the block does not hold, so only its success is final.
+   * Returns a check of the result of {@link #assembleBlock} that verifies no part again. It fails
+   * if a part has been evicted, so only its success is final.
    */
-  Supplier<Boolean> createSignatureCheck(Block block) {
+  Supplier<Boolean> createSignatureCheck() {
     Optional<List<HeldPart>> parts = findParts();
     return () ->
         parts.isPresent()
             && parts.get().stream().allMatch(held -> held.signatureCheck().get())
-            && format.verifyRemainder(outline, block);
+            && context.replica.ledger().verifyParts(context.epoch, outline.lastParts());
   }
 
   private Optional<List<HeldPart>> findParts() {

@@ -1,10 +1,10 @@
 package coop.cirrane.consensus.dissemination;
 
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.protocol.BlockOutline;
 import coop.cirrane.consensus.protocol.BlockPart;
 import coop.cirrane.consensus.protocol.BodySegment;
 import coop.cirrane.consensus.protocol.PartId;
-import coop.cirrane.consensus.protocol.SegmentedBlock;
 import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.vote.Certificate;
@@ -85,7 +85,7 @@ public final class BodyStreamer {
       byte[] payload =
           new BodySegment(builder.parent().blockHash(), timestampMs, firstIndex, parts).encode();
       isStreaming =
-          payload.length <= BlockPart.MAX_PAYLOAD_BYTES && endIndex < PartId.COMPACT_BLOCK_INDEX;
+          payload.length <= BlockPart.MAX_PAYLOAD_BYTES && endIndex < PartId.OUTLINE_INDEX;
       if (isStreaming) {
         disseminator.sendInputs(new PartId(builder.view(), endIndex++), payload);
         nextIndexesByView.put(builder.view(), endIndex);
@@ -98,8 +98,8 @@ public final class BodyStreamer {
         SignedBlock signed, List<Certificate> justification, int nextLeaderIndex) {
       if (endIndex > firstIndex) {
         List<BodyPart> parts = signed.block().getParts();
-        SegmentedBlock outline =
-            new SegmentedBlock(
+        BlockOutline outline =
+            new BlockOutline(
                 signed.block().header(),
                 signed.signature(),
                 firstIndex,

@@ -102,7 +102,7 @@ public final class Disseminator {
     }
     BlockPart part =
         requireNonNull(partSigner)
-            .apply(new PartId(signed.block().view(), PartId.COMPACT_BLOCK_INDEX), payload);
+            .apply(new PartId(signed.block().view(), PartId.OUTLINE_INDEX), payload);
     int[] recipients =
         sendBlock(
             signed,

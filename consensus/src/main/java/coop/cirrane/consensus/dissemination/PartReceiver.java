@@ -4,9 +4,9 @@ import coop.cirrane.consensus.evidence.EquivocationDetector;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.protocol.BlockOutline;
 import coop.cirrane.consensus.protocol.BlockPart;
+import coop.cirrane.consensus.protocol.BodySegment;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.PartId;
-import coop.cirrane.consensus.protocol.SegmentedBlock;
 import coop.cirrane.consensus.protocol.StreamKey;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
@@ -16,12 +16,10 @@ import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.vote.Views;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -37,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * that cannot be assembled is no one's fault, and arrives whole through gossip or a request.
  */
 public final class PartReceiver {
-  /** What a node takes or forwards of a window's parts that blocks can still refer to. */
+  /** What a node takes or forwards of a window's parts that are not obsolete. */
   private static final int MAX_WINDOW_BYTES = 16 << 20;
 
   /** The same for the next window, whose leader shares the network with the current one. */
@@ -45,6 +43,9 @@ public final class PartReceiver {
 
   /** A smaller part counts as this, since its messages and signatures cost as much. */
   private static final int MIN_CHARGED_BYTES = 8 << 10;
+
+  /** The final views whose parts a node keeps, since slower nodes may still request them. */
+  private static final int RETAINED_VIEW_COUNT = 5;
 
   /** What this node has done at one view. It outlasts the eviction of the parts. */
   private static final class ViewState {
@@ -64,7 +65,7 @@ public final class PartReceiver {
   private final Relay relay;
   private final EquivocationDetector detector;
   private final BiConsumer<Integer, SignedBlock> onAssembled;
-  private final PartFormat format;
+
   private final PartStore store;
   private final SegmentExecutor executor;
   private final NavigableMap<Long, ViewState> statesByView = new TreeMap<>();
@@ -84,10 +85,6 @@ public final class PartReceiver {
     this.relay = relay;
     this.detector = detector;
     this.onAssembled = onAssembled;
-    format =
-        context.epoch.rulesVersion() >= RulesVersion.FOURTH
-            ? new SegmentFormat(context)
-            : new LegacyPartFormat(context);
     store = new PartStore(context, certificates);
     executor = new SegmentExecutor(context, certificates, tree, store);
   }
@@ -98,7 +95,7 @@ public final class PartReceiver {
     PartId id = part.id();
     // After a pause a node can read parts before the certificates of many earlier views.
     boolean isNear =
-        id.isCompactBlock()
+        id.isOutline()
             ? relay.isWithinLead(id.view())
             : Views.getWindow(id.view()) <= certificates.getCurrentWindow() + 1;
     if (context.selfIndex < 0 || !isNear || isObsolete(id.view())) {
@@ -111,13 +108,13 @@ public final class PartReceiver {
         message.gatewayPath() >= 0
             && senderIndex == leaderIndex
             && !state.gatewayBits.get(gatewayBit)
-            && (id.isCompactBlock() || !context.isLeader(certificates.getCurrentWindow()));
+            && (id.isOutline() || !context.isLeader(certificates.getCurrentWindow()));
     boolean isNew = !state.receivedIndexes.get(id.index());
     boolean isKnownBlock = state.assembly != null && state.assembly.part.equals(part);
-    // A second compact block can prove that its leader signed two blocks.
-    if (!(isNew || isGateway || id.isCompactBlock())
+    // A second outline can prove that its leader signed two blocks.
+    if (!(isNew || isGateway || id.isOutline())
         || leaderIndex == context.selfIndex
-        || !(id.isCompactBlock() || hasSpace(Views.getWindow(id.view())))
+        || !(id.isOutline() || hasSpace(Views.getWindow(id.view())))
         || !(isKnownBlock || authenticatePart(senderIndex, leaderIndex, part))) {
       return;
     }
@@ -126,19 +123,19 @@ public final class PartReceiver {
       state.gatewayBits.set(gatewayBit);
     }
     int gatewayPath = isGateway ? message.gatewayPath() : -1;
-    if (!id.isCompactBlock()) {
+    if (!id.isOutline()) {
       state.byteCount += Math.max(MIN_CHARGED_BYTES, part.payload().length);
-      onInputs(senderIndex, part, gatewayPath, isNew);
+      onInputs(senderIndex, state, part, gatewayPath, isNew);
       return;
     }
     BlockOutline outline = isKnownBlock ? null : decodeOutline(part, leaderIndex);
     if (isNew && outline != null) {
-      state.assembly = new BlockAssembly(context, format, store, part, outline);
+      state.assembly = new BlockAssembly(context, store, part, outline);
     }
     BlockAssembly assembly = state.assembly;
     if (assembly != null && (isNew || isKnownBlock)) {
       assembly.addRecipients(
-          relay.forwardCompactBlock(part, assembly.outline.header(), gatewayPath, isNew));
+          relay.forwardOutline(part, assembly.outline.header(), gatewayPath, isNew));
       // A leader serves only its gateways and its successor.
       if (senderIndex == leaderIndex
           ? isGateway || context.isLeader(Views.getWindow(id.view()) + 1)
@@ -174,35 +171,26 @@ public final class PartReceiver {
     return isValid;
   }
 
-  private void onInputs(int senderIndex, BlockPart part, int gatewayPath, boolean isNew) {
-    long view = part.id().view();
-    List<ViewState> states =
-        List.copyOf(statesByView.subMap(view, view + PartId.LIFETIME_VIEW_COUNT).values());
+  private void onInputs(
+      int senderIndex, ViewState state, BlockPart part, int gatewayPath, boolean isNew) {
+    BlockAssembly assembly = state.assembly;
     // If a relay had to request a part, then so had its half of the group.
-    boolean isRequested =
-        states.stream()
-            .anyMatch(
-                state ->
-                    state.assembly != null && state.assembly.hasRequested(senderIndex, part.id()));
+    boolean isRequested = assembly != null && assembly.hasRequested(senderIndex, part.id());
     int[] recipients = relay.forwardInputs(senderIndex, part, gatewayPath, isNew && !isRequested);
     if (!isNew) {
       return;
     }
-    PartFormat.Content content =
-        decodePayload(part, format::readContent).orElse(PartFormat.Content.NONE);
-    store.addPart(part, content);
-    SegmentFormat.findSegment(content).ifPresent(segment -> executor.onSegment(view, segment));
-    for (ViewState state : states) {
-      BlockAssembly assembly = state.assembly;
-      if (assembly != null && assembly.addPart(part, recipients)) {
-        completeBlock(senderIndex, state, assembly);
-      }
+    Optional<BodySegment> segment = decodePayload(part, BodySegment::read);
+    store.addPart(part, segment.orElse(null));
+    segment.ifPresent(decoded -> executor.onSegment(part.id().view(), decoded));
+    if (assembly != null && assembly.addPart(part, recipients)) {
+      completeBlock(senderIndex, state, assembly);
     }
   }
 
   /** Returns null unless the header is that of the part's view, and signed by its leader. */
   private @Nullable BlockOutline decodeOutline(BlockPart part, int leaderIndex) {
-    BlockOutline outline = decodePayload(part, format::readOutline).orElse(null);
+    BlockOutline outline = decodePayload(part, BlockOutline::read).orElse(null);
     if (outline == null) {
       return null;
     }
@@ -240,9 +228,7 @@ public final class PartReceiver {
             signed -> {
               state.assembledHash = signed.block().hash();
               onAssembled.accept(senderIndex, signed);
-              if (assembly.outline instanceof SegmentedBlock segmented) {
-                executor.onAssembled(segmented, signed.block().hash());
-              }
+              executor.onAssembled(assembly.outline, signed.block().hash());
             });
   }
 
@@ -259,11 +245,11 @@ public final class PartReceiver {
   }
 
   void addOwnInputs(BlockPart part) {
-    store.addPart(part, PartFormat.Content.NONE);
+    store.addPart(part, null);
   }
 
   void addOwnBlock(BlockPart part, BlockOutline outline, int[] recipients) {
-    BlockAssembly assembly = new BlockAssembly(context, format, store, part, outline);
+    BlockAssembly assembly = new BlockAssembly(context, store, part, outline);
     assembly.addRecipients(recipients);
     statesByView.computeIfAbsent(part.id().view(), _ -> new ViewState()).assembly = assembly;
   }
@@ -276,16 +262,18 @@ public final class PartReceiver {
     ViewState state = statesByView.get(block.view());
     Supplier<Boolean> partCheck =
         state != null && state.assembly != null && block.hash().equals(state.assembledHash)
-            ? state.assembly.createSignatureCheck(block)
+            ? state.assembly.createSignatureCheck()
             : () -> false;
     return () -> partCheck.get() || context.replica.ledger().verifySignatures(context.epoch, block);
   }
 
-  /** Returns whether no block that this node still needs can refer to the parts of a view. */
+  /**
+   * Returns whether neither this node nor a peer that it serves still needs the parts of a view.
+   */
   private boolean isObsolete(long view) {
     long finalView =
         context.isReplaying() ? certificates.getFinalizedView() : certificates.getCommittedView();
-    return view + PartId.LIFETIME_VIEW_COUNT - 1 <= finalView
+    return view + RETAINED_VIEW_COUNT <= finalView
         || Views.getWindow(view) < Views.getWindow(finalView)
         || Views.getWindow(view) < certificates.getCurrentWindow() - 1
         || (Views.getWindow(view) < certificates.getCurrentWindow()

@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.pacing.CatchUpRules;
 import coop.cirrane.consensus.protocol.BlockPart;
+import coop.cirrane.consensus.protocol.BodySegment;
 import coop.cirrane.consensus.protocol.PartId;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.vote.Views;
@@ -28,11 +29,12 @@ final class PartStore {
   /**
    * A part with its decoded inputs.
    *
+   * @param segment null if the payload is malformed, or this node only serves it
    * @param signatureCheck whether all inputs are validly signed; thread-safe, and computed once
    */
   record HeldPart(
       BlockPart part,
-      PartFormat.Content content,
+      @Nullable BodySegment segment,
       Supplier<Boolean> signatureCheck,
       long receivedMs,
       int memoryBytes) {}
@@ -58,19 +60,24 @@ final class PartStore {
     return window == null ? null : window.parts.get(id);
   }
 
-  /** Requires a part with a new ID. A leader passes no content, since it only serves its parts. */
-  void addPart(BlockPart part, PartFormat.Content content) {
-    Supplier<Boolean> signatureCheck = Suppliers.memoize(content.signatureCheck()::get);
-    int memoryBytes = 2 * part.payload().length + content.memoryBytes();
+  /** Requires a part with a new ID. A leader passes no segment, since it only serves its parts. */
+  void addPart(BlockPart part, @Nullable BodySegment segment) {
+    Supplier<Boolean> signatureCheck =
+        Suppliers.memoize(
+            () ->
+                segment != null
+                    && context.replica.ledger().verifyParts(context.epoch, segment.parts()));
+    SegmentCost cost = segment == null ? new SegmentCost(0, false) : SegmentCost.estimate(segment);
+    int memoryBytes = 2 * part.payload().length + cost.memoryBytes();
     WindowParts window =
         partsByWindow.computeIfAbsent(Views.getWindow(part.id().view()), _ -> new WindowParts());
     window.parts.put(
-        part.id(), new HeldPart(part, content, signatureCheck, context.getNowMs(), memoryBytes));
+        part.id(), new HeldPart(part, segment, signatureCheck, context.getNowMs(), memoryBytes));
     window.memoryBytes += memoryBytes;
     while (window.memoryBytes > MAX_MEMORY_BYTES_PER_WINDOW) {
       window.memoryBytes -= window.parts.pollFirstEntry().getValue().memoryBytes();
     }
-    if (content.isCheckedAhead()) {
+    if (cost.isCheckedAhead()) {
       unverifiedIds.add(part.id());
       verifyNextPart();
     }

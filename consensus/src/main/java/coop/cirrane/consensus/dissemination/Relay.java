@@ -163,8 +163,7 @@ public final class Relay {
   }
 
   /** Like {@link #forwardInputs}, but both relays send it to the whole group. */
-  int[] forwardCompactBlock(
-      BlockPart part, BlockHeader header, int gatewayPath, boolean isFirstCopy) {
+  int[] forwardOutline(BlockPart part, BlockHeader header, int gatewayPath, boolean isFirstCopy) {
     long view = header.view();
     boolean isRelay = isFirstCopy && groups.get().isOwnRelay(context.selfIndex, view);
     if (gatewayPath < 0 && !isRelay) {

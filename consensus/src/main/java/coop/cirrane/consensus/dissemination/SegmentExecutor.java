@@ -3,9 +3,9 @@ package coop.cirrane.consensus.dissemination;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.pacing.CatchUpRules;
+import coop.cirrane.consensus.protocol.BlockOutline;
 import coop.cirrane.consensus.protocol.BodySegment;
 import coop.cirrane.consensus.protocol.PartId;
-import coop.cirrane.consensus.protocol.SegmentedBlock;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.consensus.safety.PartialExecution;
@@ -16,6 +16,7 @@ import coop.cirrane.core.vote.Views;
 import coop.cirrane.ledger.InvalidBlockException;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.engine.EngineBuilder;
+import coop.cirrane.ledger.engine.EngineState;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -83,7 +84,9 @@ final class SegmentExecutor {
   private boolean executeNextSegment() {
     LedgerState tip = tree.getTipState();
     boolean isCurrent =
-        tip.epoch().number() == context.getEpochNumber() && !CatchUpRules.isLagging(certificates);
+        tip instanceof EngineState
+            && tip.epoch().number() == context.getEpochNumber()
+            && !CatchUpRules.isLagging(certificates);
     boolean hasExecuted = false;
     for (Map.Entry<Long, Body> entry : bodiesByView.entrySet()) {
       long view = entry.getKey();
@@ -104,11 +107,10 @@ final class SegmentExecutor {
 
   private boolean executeSegment(long view, Body body, LedgerState tip) {
     PartStore.HeldPart held =
-        body.nextIndex < PartId.COMPACT_BLOCK_INDEX
+        body.nextIndex < PartId.OUTLINE_INDEX
             ? store.findPart(new PartId(view, body.nextIndex))
             : null;
-    BodySegment segment =
-        held == null ? null : SegmentFormat.findSegment(held.content()).orElse(null);
+    BodySegment segment = held == null ? null : held.segment();
     if (segment == null) {
       return false;
     }
@@ -146,7 +148,7 @@ final class SegmentExecutor {
   }
 
   /** Hands the execution to the tree, if it is that of the first parts of the assembled block. */
-  void onAssembled(SegmentedBlock outline, Digest blockHash) {
+  void onAssembled(BlockOutline outline, Digest blockHash) {
     BlockHeader header = outline.header();
     Body body = bodiesByView.get(header.view());
     PartialExecution execution = body == null ? null : body.execution;

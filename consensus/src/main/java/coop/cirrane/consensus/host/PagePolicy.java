@@ -5,7 +5,8 @@ import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.ledger.page.PageView;
 import java.util.BitSet;
 
-/** Decides a node's ballots from rules version 4 on. It runs on the replica thread. */
+/** Decides a node's ballots. It runs on the replica thread. */
+@FunctionalInterface
 public interface PagePolicy {
   /**
    * Returns a choice for each of {@code positions}, or a blank to defer it, and must not block. A

@@ -10,13 +10,14 @@ import java.util.List;
  *
  * @param blockIntervalMs the least time between two blocks of a leader; 0 derives it from the node
  *     count
- * @param batchIntervalMs the least time between two blocks that open a batch; 0 derives it likewise
+ * @param batchIntervalMs the least time between two blocks that open a batch
  * @param viewTimeoutMs the least time without progress before a node nullifies a window
  * @param directSendLimit the largest node count at which a leader sends blocks without relays
  * @param pipelineDepth the unnotarized blocks that a leader proposes at the block interval. Further
  *     ones follow more slowly, up to one less than twice this number
- * @param minBallotGroupSize the fewest identical sheets that a leader records as one BLS aggregate.
- *     Smaller groups cost less to verify as Ed25519 signatures (journal/ballot-certificates.md)
+ * @param minBallotGroupSize the fewest identical records that a leader records as one BLS
+ *     aggregate. Smaller groups cost less to verify as Ed25519 signatures
+ *     (journal/ballot-certificates.md)
  * @param partBytes the size of the parts in which a leader with relays sends inputs ahead of their
  *     block; 0 sends every block whole
  * @param bootstrapPeerIds peers outside the snapshot that this node may ask for finalized blocks

@@ -12,7 +12,7 @@ public record ReplicaContext(
     ReplicaConfig config,
     SignatureScheme scheme,
     Ledger ledger,
-    BallotPolicy policy,
+    PagePolicy policy,
     Host host,
     ReplicaListener listener) {
   /** A time that precedes every clock reading by more than any interval, without overflow. */

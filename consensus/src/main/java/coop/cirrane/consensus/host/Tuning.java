@@ -55,7 +55,7 @@ public final class Tuning {
    */
   public static final int MAX_SKIPPED_WINDOW_COUNT = 4;
 
-  /** A rejoin ends no younger window, so that rejoin records cannot shorten honest windows. */
+  /** A rejoin ends no younger window, so that fences cannot shorten honest windows. */
   public static final long MIN_WINDOW_MS = 1_000;
 
   /** The block interval is this, plus 1 ms per {@link #NODES_PER_INTERVAL_MS} nodes. */
@@ -81,7 +81,7 @@ public final class Tuning {
   /** Limits a node's escalations to 16 Mbit/s. */
   public static final int ESCALATED_BYTES_PER_MS = 2_000;
 
-  /** The rejoin records of one node that count as work in quick succession. */
+  /** The fences of one node that count as work in quick succession. */
   public static final int REJOIN_BURST_COUNT = 16;
 
   /** After that burst, a node can make an idle cluster write one block in this time. */
@@ -129,13 +129,10 @@ public final class Tuning {
   /** The stall timeout: the rounds without a commit that show that the cluster needs the node. */
   public static final int RECOVERY_STALL_ROUND_COUNT = 8;
 
-  /** Within these rounds, a reachable honest node has returned a ballot or has had it recorded. */
+  /** Within these rounds, a reachable honest node has answered a query. */
   public static final int RECOVERY_DISCOVERY_ROUND_COUNT = 12;
 
   public static final long REJOIN_INTERVAL_MS = 1_000;
-
-  /** Most proposals are decided within this time, so a choice that cannot be signed waits first. */
-  public static final long EPOCH_REQUEST_DELAY_MS = 5_000;
 
   // Submissions and resends.
 
@@ -144,9 +141,6 @@ public final class Tuning {
 
   /** An input that no block holds after this time was probably lost or dropped. */
   public static final long SUBMISSION_RESEND_MS = 1_000;
-
-  /** How long a rejoin record is resent. By then its node has signed a newer one. */
-  public static final long REJOIN_LIFETIME_MS = 3_000;
 
   /** Caps the backoff of resent votes and ballots, so that a healed network recovers within it. */
   public static final long MAX_RESEND_DELAY_MS = 2_000;
@@ -220,15 +214,12 @@ public final class Tuning {
     checkState(
         BARRIER_FIRST_RETRY_MS + BARRIER_RETRY_MS < REACHABILITY_TIMEOUT_MS,
         "a probe must ask each node three times");
-    checkState(
-        REJOIN_LIFETIME_MS > 2 * REJOIN_INTERVAL_MS,
-        "a rejoin record must outlast its replacement");
     checkState(SUBMISSION_RESEND_MS > MAINTENANCE_INTERVAL_MS, "the maintenance resends proposals");
     checkState(
         MAX_RESEND_DELAY_MS < MAX_TIMEOUT_MS, "a vote must be resent within the longest timeout");
     checkState(
         RECOVERY_STALL_ROUND_COUNT * RECOVERY_ROUND_MS > 2 * REJOIN_INTERVAL_MS,
-        "a repeated rejoin record must have time to commit");
+        "a repeated fence must have time to commit");
     checkState(HEARTBEAT_INTERVAL_MS > 2 * TICK_INTERVAL_MS, "ticks send the heartbeats");
     checkState(MAX_TICK_DELAY_MS > 2 * TICK_INTERVAL_MS, "one late tick must not count as a pause");
     checkState(MAINTENANCE_INTERVAL_MS > TICK_INTERVAL_MS, "ticks start the maintenance");

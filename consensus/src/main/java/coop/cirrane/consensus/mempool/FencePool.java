@@ -31,7 +31,7 @@ public final class FencePool {
   }
 
   /** Drops a fence that a child of {@code tip} cannot hold. Its node resends it. */
-  public void addFence(int senderIndex, Fence fence, EngineState tip) {
+  void addFence(int senderIndex, Fence fence, EngineState tip) {
     if (fence.equals(fencesByVoter.get(fence.voterNumber()))
         || !tip.voters().acceptsFence(fence, context.replica.getBlockTimeMs(tip))) {
       return;

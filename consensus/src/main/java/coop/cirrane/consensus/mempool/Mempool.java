@@ -3,29 +3,28 @@ package coop.cirrane.consensus.mempool;
 import coop.cirrane.consensus.collect.FairQueue;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.OffenseKey;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.core.Limits;
-import coop.cirrane.core.block.Rejoin;
+import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.evidence.Evidence;
-import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.core.range.Fence;
 import coop.cirrane.crypto.Ed25519PublicKey;
-import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.engine.EngineBuilder;
+import coop.cirrane.ledger.engine.EngineState;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -40,11 +39,10 @@ public final class Mempool {
 
   public final ProposalPool proposals;
   public final FencePool fences;
-  final RejoinLimiter rejoinLimiter;
 
   private final EpochContext context;
   private final BlockTree tree;
-  private final Predicate<Evidence> verifyEvidence;
+
   private final Runnable onWork;
 
   /** By sender, the withdrawals and evidence added since the last block. */
@@ -58,34 +56,19 @@ public final class Mempool {
 
   private final Set<Digest> deferredIds = new HashSet<>();
   private final Map<OffenseKey, Evidence> evidence = new LinkedHashMap<>();
-  private final Map<Integer, Rejoin> rejoinsByNode = new LinkedHashMap<>();
 
-  public Mempool(
-      EpochContext context,
-      BlockTree tree,
-      LongSupplier getBatchIntervalMs,
-      Predicate<Evidence> verifyEvidence,
-      Runnable onWork,
-      Consumer<List<SignedProposal>> onStaged) {
+  public Mempool(EpochContext context, BlockTree tree, Runnable onWork) {
     this.context = context;
     this.tree = tree;
-    this.verifyEvidence = verifyEvidence;
+
     this.onWork = onWork;
     addedCounts = new int[context.getNodeCount()];
-    proposals = new ProposalPool(context, tree, getBatchIntervalMs, onWork, onStaged);
+    proposals = new ProposalPool(context, tree, onWork);
     fences = new FencePool(context);
-    rejoinLimiter = new RejoinLimiter(context, tree);
-  }
-
-  /** Returns whether every honest leader adds a block for the record. */
-  public boolean isRejoinExpected(Rejoin rejoin) {
-    return rejoinLimiter.isExpected(rejoin);
   }
 
   public boolean hasOtherItems() {
-    return !withdrawals.isEmpty()
-        || !evidence.isEmpty()
-        || rejoinsByNode.values().stream().anyMatch(rejoinLimiter::isWork);
+    return !withdrawals.isEmpty() || !evidence.isEmpty();
   }
 
   /** Returns whether this node leads soon enough to hold inputs for its blocks. */
@@ -93,16 +76,24 @@ public final class Mempool {
     return context.leadsWithin(tree.getCurrentWindow(), Tuning.UPCOMING_WINDOW_COUNT);
   }
 
-  public void addInputs(
-      int senderIndex,
-      List<SignedProposal> newProposals,
-      List<Withdrawal> newWithdrawals,
-      List<Evidence> newEvidence) {
-    proposals.addProposals(senderIndex, newProposals);
-    if (!newWithdrawals.isEmpty() || !newEvidence.isEmpty()) {
-      LedgerState tip = tree.getTipState();
-      addWithdrawals(senderIndex, newWithdrawals, tip);
-      addEvidence(senderIndex, newEvidence, tip);
+  /** Takes a submission, whose records it leaves to their own pool. */
+  public void addInputs(int senderIndex, Inputs inputs) {
+    if (!isAccepting()) {
+      return;
+    }
+    if (inputs.equals(Inputs.NONE)) {
+      proposals.requestEmptyBlock();
+      return;
+    }
+    proposals.addProposals(senderIndex, inputs.proposals());
+    if (inputs.countInputs() > inputs.proposals().size()) {
+      EngineState tip = (EngineState) tree.getTipState();
+      addWithdrawals(senderIndex, inputs.withdrawals(), tip);
+      addEvidence(senderIndex, inputs.evidence(), tip);
+      for (Fence fence : inputs.fences()) {
+        fences.addFence(senderIndex, fence, tip);
+        onWork.run();
+      }
     }
   }
 
@@ -124,20 +115,14 @@ public final class Mempool {
         evidence,
         item -> OffenseKey.fromEvidence(item, tip),
         item -> item.epoch() <= context.getEpochNumber() && tip.isNewEvidence(item),
-        verifyEvidence);
+        this::verifyEvidence);
   }
 
-  public void addRejoins(int senderIndex, List<Rejoin> rejoins) {
-    for (Rejoin rejoin : rejoins) {
-      if (!rejoinLimiter.isObsolete(rejoin)) {
-        if (!rejoin.verify(context.replica.scheme(), context.epoch)) {
-          context.ignoreNode(senderIndex, "invalid signature on a rejoin record");
-          return;
-        }
-        rejoinsByNode.put(rejoin.nodeIndex(), rejoin);
-        onWork.run();
-      }
-    }
+  public boolean verifyEvidence(Evidence item) {
+    return context
+        .replica
+        .ledger()
+        .verifyParts(context.epoch, List.of(new BodyPart.EvidenceList(List.of(item))));
   }
 
   private <K, T> void addVerified(
@@ -165,22 +150,14 @@ public final class Mempool {
     }
   }
 
-  /**
-   * Moves withdrawals, evidence and rejoin records into a block, and returns whether they need it.
-   */
-  public boolean takeOtherItems(BlockBuilder builder, LedgerState parent) {
+  /** Moves withdrawals and evidence into a block, and returns whether it took one. */
+  public boolean takeOtherItems(EngineBuilder builder) {
     Arrays.fill(addedCounts, 0);
-    int count = takeItems(evidence.values(), Limits.MAX_EVIDENCE_PER_BLOCK, builder::addEvidence);
-    count +=
-        takeItems(
-            rejoinsByNode.values(),
-            Limits.MAX_REJOINS_PER_BLOCK,
-            rejoin -> builder.addRejoin(rejoin) && rejoinLimiter.isWork(rejoin));
-    return count + takeWithdrawals(builder, parent) > 0;
+    return takeEvidence(builder) + takeWithdrawals(builder) > 0;
   }
 
   /** Each offer searches the open proposals, so it offers deferred ones only until one fails. */
-  private int takeWithdrawals(BlockBuilder builder, LedgerState parent) {
+  private int takeWithdrawals(EngineBuilder builder) {
     Iterator<Withdrawal> newItems =
         withdrawals.values().stream()
             .filter(item -> !deferredIds.contains(item.proposalId()))
@@ -198,7 +175,7 @@ public final class Mempool {
         break;
       }
       boolean isAdded = builder.addWithdrawal(item);
-      if (isAdded || parent.checkWithdrawal(item).isPresent()) {
+      if (isAdded || builder.parent().checkWithdrawal(item).isPresent()) {
         withdrawals.remove(item.proposalId());
         deferredIds.remove(item.proposalId());
         count += isAdded ? 1 : 0;
@@ -211,10 +188,12 @@ public final class Mempool {
     return count;
   }
 
-  private static <T> int takeItems(Collection<T> pool, int maxCount, Predicate<T> addToBlock) {
+  private int takeEvidence(EngineBuilder builder) {
     int count = 0;
-    for (Iterator<T> items = pool.iterator(); items.hasNext() && count < maxCount; items.remove()) {
-      count += addToBlock.test(items.next()) ? 1 : 0;
+    Iterator<Evidence> items = evidence.values().iterator();
+    while (items.hasNext() && count < Limits.MAX_EVIDENCE_PER_BLOCK) {
+      count += builder.addEvidence(items.next()) ? 1 : 0;
+      items.remove();
     }
     return count;
   }
@@ -226,6 +205,5 @@ public final class Mempool {
     deferredWithdrawals = new FairQueue<>(ArrayDeque::new);
     deferredIds.clear();
     evidence.clear();
-    rejoinsByNode.clear();
   }
 }

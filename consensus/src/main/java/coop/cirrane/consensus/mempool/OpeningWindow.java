@@ -6,7 +6,6 @@ import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.PendingBlock;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.ledger.LedgerState;
-import java.util.function.LongSupplier;
 
 /**
  * Limits the load in blocks that are not final to the load that recently became final, like a
@@ -29,19 +28,13 @@ final class OpeningWindow {
   /** No amount of ballots can keep this many proposals out of the blocks that are not final. */
   private static final int RESERVED_PROPOSAL_COUNT = 256;
 
-  /** Batches are spaced this far only while ballots arrive for seconds after each. */
-  private static final long LATE_BALLOTS_INTERVAL_MS = 100;
-
-  /** Late ballots cost seconds after the commit, so no latency shows an overload in time. */
-  private static final int MAX_LATE_BALLOTS_BATCH_SIZE = 704;
-
   private final BlockTree tree;
-  private final LongSupplier getBatchIntervalMs;
+
   private double recentLoad;
   private long lastCommitMs = ReplicaContext.NEVER_MS;
 
-  OpeningWindow(BlockTree tree, LongSupplier getBatchIntervalMs) {
-    this.getBatchIntervalMs = getBatchIntervalMs;
+  OpeningWindow(BlockTree tree) {
+
     this.tree = tree;
   }
 
@@ -66,14 +59,6 @@ final class OpeningWindow {
     }
     return Math.min(
         Math.max(freeCount, freeReservedCount),
-        computeMaxBatchSize(window, getBatchIntervalMs.getAsLong()));
-  }
-
-  static int computeMaxBatchSize(int window, long batchIntervalMs) {
-    return Math.min(
-        window / MIN_BLOCK_COUNT,
-        batchIntervalMs >= LATE_BALLOTS_INTERVAL_MS
-            ? MAX_LATE_BALLOTS_BATCH_SIZE
-            : Tuning.MAX_BLOCK_PROPOSAL_COUNT);
+        Math.min(window / MIN_BLOCK_COUNT, Tuning.MAX_BLOCK_PROPOSAL_COUNT));
   }
 }

@@ -12,9 +12,7 @@ import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.OffenseKey;
 import coop.cirrane.core.Limits;
-import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BodyPart;
-import coop.cirrane.core.block.Rejoin;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Snapshot;
@@ -54,7 +52,7 @@ public final class Outbox {
   private final Map<Digest, Accepted<Withdrawal>> withdrawalsByProposal = new LinkedHashMap<>();
   private final Multiset<Ed25519PublicKey> withdrawingMembers = HashMultiset.create();
   private final Map<OffenseKey, Accepted<Evidence>> evidence = new LinkedHashMap<>();
-  private @Nullable Accepted<Rejoin> rejoin;
+
   private @Nullable Accepted<Fence> fence;
   private @Nullable SubmissionRouter router;
   private @Nullable Accepted<Inputs> emptyBlockRequest;
@@ -100,7 +98,7 @@ public final class Outbox {
     }
     withdrawalsByProposal.put(withdrawal.proposalId(), accept(withdrawal));
     withdrawingMembers.add(withdrawal.memberKey());
-    sendOtherInputs(List.of(withdrawal), List.of(), List.of());
+    sendOtherInputs(List.of(withdrawal), List.of());
     return Optional.empty();
   }
 
@@ -128,7 +126,7 @@ public final class Outbox {
     if (isNewEvidence(item)) {
       evidence.put(createKey(item), accept(item));
       storeEvidence.accept(item);
-      sendOtherInputs(List.of(), List.of(item), List.of());
+      sendOtherInputs(List.of(), List.of(item));
     }
   }
 
@@ -145,16 +143,10 @@ public final class Outbox {
     return evidence.values().stream().map(Accepted::item);
   }
 
-  /** Requires this node's own record for the current epoch. */
-  void addRejoin(Rejoin record) {
-    rejoin = accept(record);
-    sendOtherInputs(List.of(), List.of(), List.of(record));
-  }
-
   /** Requires this node's own fence, signed with its current key. */
   void addFence(Fence ownFence) {
     fence = accept(ownFence);
-    getRouter().submitToLeaders(-1, Inputs.ofFence(ownFence), List.of());
+    getRouter().submitToLeaders(-1, Inputs.ofFence(ownFence));
   }
 
   public void requestEmptyBlock() {
@@ -162,7 +154,7 @@ public final class Outbox {
       if (emptyBlockRequest == null) {
         emptyBlockRequest = new Accepted<>(Inputs.NONE, replica.getNowMs());
       }
-      router.submitToLeaders(-1, Inputs.NONE, List.of());
+      router.submitToLeaders(-1, Inputs.NONE);
     }
   }
 
@@ -172,39 +164,31 @@ public final class Outbox {
   }
 
   public void onCommitted(ExecutedBlock block) {
-    BlockBody body = block.block().hasParts() ? BlockBody.EMPTY : block.block().getBody();
-    boolean hasEvidence =
-        !body.evidence().isEmpty()
-            || (block instanceof BlockOutcome outcome && !outcome.evidence().isEmpty());
-    proposals.onCommitted(block.block());
     emptyBlockRequest = null;
-    if (!body.withdrawals().isEmpty()
-        || block.block().hasPart(BodyPart.Withdrawals.class)
-        || hasEvidence) {
+    // An earlier rules version takes no submission, and the next epoch's start checks the evidence.
+    if (!(block instanceof BlockOutcome outcome)) {
+      return;
+    }
+    proposals.onCommitted(outcome.block());
+    boolean hasEvidence = !outcome.evidence().isEmpty();
+    if (hasEvidence || outcome.block().hasPart(BodyPart.Withdrawals.class)) {
       otherInputsResendCount = 0;
     }
-    if (rejoin != null && body.rejoins().contains(rejoin.item())) {
-      rejoin = null;
-    }
     if (!withdrawalsByProposal.isEmpty()) {
-      for (Entry entry : block.entries()) {
+      for (Entry entry : outcome.entries()) {
         if (entry.content() instanceof Entry.Decision decision) {
           removeWithdrawal(decision.proposalId());
         }
       }
     }
-    if (block instanceof BlockOutcome outcome) {
-      if (fence != null && !isFencePending(fence.item(), outcome)) {
-        fence = null;
-      }
-      if (outcome.block().header().closesEpoch()) {
-        moveEvidenceToNextEpoch(outcome);
-        return; // The next epoch's leaders get all inputs.
-      }
+    if (fence != null && !isFencePending(fence.item(), outcome)) {
+      fence = null;
     }
-    if (hasEvidence || !body.rejoins().isEmpty()) {
-      evidence.values().removeIf(accepted -> !block.state().isNewEvidence(accepted.item()));
-      sendOtherInputs(List.of(), listDueEvidence(), List.of());
+    if (outcome.block().header().closesEpoch()) {
+      moveEvidenceToNextEpoch(outcome); // The next epoch's leaders get all inputs.
+    } else if (hasEvidence) {
+      evidence.values().removeIf(accepted -> !outcome.state().isNewEvidence(accepted.item()));
+      sendOtherInputs(List.of(), listDueEvidence());
     }
   }
 
@@ -251,7 +235,6 @@ public final class Outbox {
 
   public void onEpochStarted(EpochContext context, SubmissionRouter epochRouter) {
     router = epochRouter;
-    rejoin = null;
     if (context.selfIndex < 0) {
       Rejection rejection =
           new Rejection(
@@ -286,9 +269,6 @@ public final class Outbox {
   /** Drops what no block can hold any more, and resends what is overdue. */
   public void runMaintenance() {
     proposals.runMaintenance();
-    if (rejoin != null && replica.getNowMs() - rejoin.acceptedMs() >= Tuning.REJOIN_LIFETIME_MS) {
-      rejoin = null;
-    }
     if (replica.getNowMs() - otherInputsSentMs >= computeResendDelayMs(otherInputsResendCount)) {
       otherInputsResendCount++;
       resendOtherInputs();
@@ -361,8 +341,7 @@ public final class Outbox {
         removeWithdrawal(withdrawal.proposalId());
       }
     }
-    sendOtherInputs(
-        withdrawals, listDueEvidence(), rejoin == null ? List.of() : List.of(rejoin.item()));
+    sendOtherInputs(withdrawals, listDueEvidence());
   }
 
   /** Returns one block's worth of the oldest evidence. */
@@ -370,12 +349,11 @@ public final class Outbox {
     return streamEvidence().limit(Limits.MAX_EVIDENCE_PER_BLOCK).toList();
   }
 
-  private void sendOtherInputs(
-      List<Withdrawal> withdrawals, List<Evidence> dueEvidence, List<Rejoin> rejoins) {
+  private void sendOtherInputs(List<Withdrawal> withdrawals, List<Evidence> dueEvidence) {
     List<Fence> fences = fence == null ? List.of() : List.of(fence.item());
     Inputs inputs = Inputs.ofOtherInputs(withdrawals, dueEvidence, fences);
-    if (inputs.countInputs() + rejoins.size() > 0) {
-      getRouter().submitToLeaders(-1, inputs, rejoins);
+    if (inputs.countInputs() > 0) {
+      getRouter().submitToLeaders(-1, inputs);
     }
   }
 

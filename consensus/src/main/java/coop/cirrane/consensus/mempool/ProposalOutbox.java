@@ -217,7 +217,7 @@ final class ProposalOutbox {
     dueBySentWindow.forEach(
         (sentWindow, due) -> {
           for (List<SignedProposal> chunk : splitIntoMessages(due)) {
-            router.get().submitToLeaders(sentWindow, Inputs.ofProposals(chunk), List.of());
+            router.get().submitToLeaders(sentWindow, Inputs.ofProposals(chunk));
           }
         });
   }

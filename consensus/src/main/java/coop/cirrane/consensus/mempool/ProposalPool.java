@@ -1,6 +1,5 @@
 package coop.cirrane.consensus.mempool;
 
-import com.google.common.collect.Lists;
 import coop.cirrane.consensus.collect.FairQueue;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.Tuning;
@@ -9,8 +8,8 @@ import coop.cirrane.core.Limits;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.engine.EngineBuilder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -24,7 +23,6 @@ import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +71,7 @@ public final class ProposalPool {
 
   private final EpochContext context;
   private final Runnable onWork;
-  private final Consumer<List<SignedProposal>> onStaged;
+
   private final OpeningWindow window;
   private final int minMemberShare;
 
@@ -103,15 +101,8 @@ public final class ProposalPool {
 
   private boolean isEmptyBlockRequested;
 
-  /** {@code onStaged} gets verified proposals as soon as they are selected for the next block. */
-  public ProposalPool(
-      EpochContext context,
-      BlockTree tree,
-      LongSupplier getBatchIntervalMs,
-      Runnable onWork,
-      Consumer<List<SignedProposal>> onStaged) {
-    this.onStaged = onStaged;
-    window = new OpeningWindow(tree, getBatchIntervalMs);
+  ProposalPool(EpochContext context, BlockTree tree, Runnable onWork) {
+    window = new OpeningWindow(tree);
     minMemberShare =
         Math.clamp(
             2 * Tuning.MAX_BLOCK_PROPOSAL_COUNT / context.epoch.snapshot().members().size(),
@@ -205,7 +196,6 @@ public final class ProposalPool {
     ignoreInvalidSenders(selected);
     selected.removeIf(received -> context.isIgnored(received.senderIndex()));
     staged.addAll(selected);
-    onStaged.accept(Lists.transform(selected, Received::proposal));
   }
 
   /**
@@ -213,10 +203,8 @@ public final class ProposalPool {
    * the refusal of a late one final.
    */
   public boolean takeProposals(
-      BlockBuilder builder,
-      LedgerState parent,
-      long timestampMs,
-      Consumer<SignedProposal> beforeOffer) {
+      EngineBuilder builder, long timestampMs, Consumer<SignedProposal> beforeOffer) {
+    LedgerState parent = builder.parent();
     if (!builder.isBatchFull()) {
       stageProposals(parent, timestampMs);
     } else if (offeredCount == 0) {
@@ -236,7 +224,7 @@ public final class ProposalPool {
    * took one. {@link #takeProposals} or {@link #restoreOfferedProposals} must follow.
    */
   public boolean offerStagedProposals(
-      BlockBuilder builder, long timestampMs, Consumer<SignedProposal> beforeOffer) {
+      EngineBuilder builder, long timestampMs, Consumer<SignedProposal> beforeOffer) {
     boolean isTaken = false;
     while (hasStagedProposals()) {
       Received received = staged.get(offeredCount++);
@@ -261,7 +249,7 @@ public final class ProposalPool {
    * Starts a child of {@code tip} that is never built, and whose time no honest leader's precedes.
    * Returns empty if a leader's clock may have passed a deadline, and no empty block is due for it.
    */
-  public Optional<BlockBuilder> startTrialBlock(LedgerState tip, List<SignedProposal> proposals) {
+  public Optional<EngineBuilder> startTrialBlock(LedgerState tip, List<SignedProposal> proposals) {
     long wallTimeMs = context.replica.host().getWallTimeMs();
     long timestampMs = wallTimeMs - Tuning.MAX_CLOCK_SKEW_MS;
 
@@ -273,14 +261,15 @@ public final class ProposalPool {
       timestampMs = Math.min(timestampMs, deadlineMs);
     }
     return Optional.of(
-        context
-            .replica
-            .ledger()
-            .startBlock(
-                tip,
-                tip.view() + 1,
-                Math.max(0, context.selfIndex),
-                Math.max(tip.timestampMs(), timestampMs)));
+        (EngineBuilder)
+            context
+                .replica
+                .ledger()
+                .startBlock(
+                    tip,
+                    tip.view() + 1,
+                    Math.max(0, context.selfIndex),
+                    Math.max(tip.timestampMs(), timestampMs)));
   }
 
   private void clearStaged() {

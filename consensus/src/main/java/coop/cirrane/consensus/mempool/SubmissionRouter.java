@@ -7,14 +7,10 @@ import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.core.block.Block;
-import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.Head;
-import coop.cirrane.core.block.Rejoin;
-import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.range.Fence;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.ledger.LedgerState;
-import java.util.List;
 import java.util.Optional;
 
 /** Moves submissions between this node and the leaders. */
@@ -37,15 +33,12 @@ public final class SubmissionRouter {
   }
 
   /**
-   * A restarted node signs again only in the window after its fence or rejoin record, so the end of
-   * this one counts as work.
+   * A restarted node signs again only in the window after its fence, so the end of this one counts
+   * as work.
    */
   public void onCommitted(Block block, Optional<Head> head) {
     mempool.proposals.onCommitted(block);
     hasUncoveredRestart |= mempool.fences.onCommitted(block);
-    for (Rejoin rejoin : block.hasParts() ? List.<Rejoin>of() : block.getBody().rejoins()) {
-      hasUncoveredRestart |= mempool.rejoinLimiter.onCommitted(rejoin);
-    }
     if (hasUncoveredRestart && head.isPresent()) {
       hasUncoveredRestart = false;
       pacemaker.requestWindowEnd(Views.getWindow(head.get().header().view()));
@@ -60,19 +53,10 @@ public final class SubmissionRouter {
     return tree.getTipState();
   }
 
-  void submitToLeaders(long sentWindow, Inputs inputs, List<Rejoin> rejoins) {
-    long epochNumber = context.getEpochNumber();
+  void submitToLeaders(long sentWindow, Inputs inputs) {
     context.send(
         context.getTargets().streamLeadersAfter(sentWindow, context.schedule),
-        context.epoch.rulesVersion() >= RulesVersion.FOURTH
-            ? new Message.InputSubmission(epochNumber, inputs)
-            : new Message.Submission(epochNumber, createLegacyBody(inputs, rejoins)));
-  }
-
-  /** Returns the form in which inputs travel under rules versions 1 to 3. */
-  public static BlockBody createLegacyBody(Inputs inputs, List<Rejoin> rejoins) {
-    return new BlockBody(
-        0, inputs.proposals(), List.of(), inputs.withdrawals(), inputs.evidence(), rejoins);
+        new Message.InputSubmission(context.getEpochNumber(), inputs));
   }
 
   /**
@@ -85,18 +69,6 @@ public final class SubmissionRouter {
       context.send(
           context.schedule.streamNodesByWeight(),
           new Message.InputEscalation(context.getEpochNumber(), Inputs.ofFence(fence)));
-    }
-  }
-
-  /** A recovering node may not know the leader, so it escalates a repeated record at once. */
-  public void submitRejoin(Rejoin rejoin, boolean isRepeated) {
-    outbox.addRejoin(rejoin);
-    if (isRepeated) {
-      context.send(
-          context.schedule.streamNodesByWeight(),
-          new Message.Escalation(
-              context.getEpochNumber(),
-              BlockBody.ofOtherInputs(List.of(), List.of(), List.of(rejoin))));
     }
   }
 }

@@ -17,7 +17,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** A leader's next block. It executes each input as it takes it, and sends the inputs ahead. */
-final class BlockDraft implements InputPipeline.Draft {
+final class BlockDraft {
   final EngineBuilder builder;
   final BodyStreamer.OutgoingBody body;
   final long startMs;
@@ -75,26 +75,28 @@ final class BlockDraft implements InputPipeline.Draft {
     mempool.proposals.restoreOfferedProposals();
   }
 
-  @Override
-  public boolean takeInputs(boolean isLastBlock, boolean isBatchDue) {
+  /**
+   * Returns whether the inputs that the block has taken need it.
+   *
+   * @param isLastBlock whether the next block is another leader's, which lacks earlier ballots
+   */
+  boolean takeInputs(boolean isLastBlock, boolean isBatchDue) {
     // The block that converts the state of an earlier rules version would refuse and lose them.
     if (builder.parent().needsConversion()) {
       return false;
     }
     boolean hasContent =
         (isBatchDue || hasProposals)
-            && mempool.proposals.takeProposals(
-                builder, builder.parent(), timestampMs, this::reserveBytes);
+            && mempool.proposals.takeProposals(builder, timestampMs, this::reserveBytes);
     records.takeSingles();
     // Followers check aggregates only with the whole block, and summing them here takes long.
     body.flushInputs();
-    hasContent |= mempool.takeOtherItems(builder, builder.parent());
+    hasContent |= mempool.takeOtherItems(builder);
     records.takeRecords(isLastBlock || builder.isBoundary());
     return mempool.fences.takeFences(builder.executor()) || hasContent || !isEmpty();
   }
 
-  @Override
-  public ExecutedBlock buildBlock() {
+  ExecutedBlock buildBlock() {
     body.flushInputs();
     ExecutedBlock executed = builder.build();
     onBuilt.accept(executed.block());

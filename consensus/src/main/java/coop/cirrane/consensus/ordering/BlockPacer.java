@@ -9,7 +9,6 @@ import coop.cirrane.core.vote.Views;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
 
 /**
  * Spaces a leader's blocks. They follow at the block interval while notarizations keep up. Late
@@ -21,7 +20,6 @@ final class BlockPacer {
 
   private final EpochContext context;
   private final CertificateStore certificates;
-  private final LongSupplier getBatchIntervalMs;
 
   /** By view, when this node built the blocks that are not notarized yet. */
   private final NavigableMap<Long, Long> builtMsByView = new TreeMap<>();
@@ -42,8 +40,8 @@ final class BlockPacer {
   /** By how much this node's last blocks in this window were late, less what others made up. */
   private long lagMs;
 
-  BlockPacer(EpochContext context, CertificateStore certificates, LongSupplier getBatchIntervalMs) {
-    this.getBatchIntervalMs = getBatchIntervalMs;
+  BlockPacer(EpochContext context, CertificateStore certificates) {
+
     this.context = context;
     this.certificates = certificates;
   }
@@ -67,15 +65,8 @@ final class BlockPacer {
     return Math.max(lastBuiltMs + getSpacingMs(unnotarizedCount), readUntilMs);
   }
 
-  /**
-   * Late ballots, for which batches are spaced, fill the cores and gain little from a fast pace.
-   */
-  private long getSpacingMs(long unnotarizedCount) {
-    return Math.max(getOrderingSpacingMs(unnotarizedCount), getBatchIntervalMs.getAsLong() / 2);
-  }
-
   /** Each unnotarized block beyond the pipeline depth adds one interval. */
-  private long getOrderingSpacingMs(long unnotarizedCount) {
+  private long getSpacingMs(long unnotarizedCount) {
     long excessCount = unnotarizedCount + 1 - context.replica.config().pipelineDepth();
     long intervalMs = getBlockIntervalMs();
     if (isLastBlockSmall && excessCount <= 0) {

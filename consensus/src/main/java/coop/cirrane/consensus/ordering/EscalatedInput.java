@@ -3,6 +3,7 @@ package coop.cirrane.consensus.ordering;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.pacing.Pacemaker;
+import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
@@ -31,7 +32,7 @@ public final class EscalatedInput {
   private final BitSet senders = new BitSet();
 
   private long sendersView = Views.BASE_VIEW;
-  private @Nullable Message input;
+  private @Nullable Inputs input;
   private int inputSenderIndex;
   private long adoptedView;
   private long sentWindow = -1;
@@ -77,8 +78,14 @@ public final class EscalatedInput {
             >= context.epoch.snapshot().totalWeight();
   }
 
-  /** Requires an admitted escalation. While inputs are notarized, the clock runs without one. */
-  public void offerInput(int senderIndex, Message offered) {
+  /**
+   * Admits an escalated input like any other, and may hold it. While inputs are notarized, the
+   * clock runs without one.
+   */
+  public void onEscalation(int senderIndex, Inputs offered) {
+    if (!pipeline.admitEscalation(senderIndex, offered)) {
+      return;
+    }
     if (sendersView != certificates.getCurrentView()) {
       sendersView = certificates.getCurrentView();
       senders.clear();
@@ -121,16 +128,18 @@ public final class EscalatedInput {
     servedMs = context.getNowMs();
   }
 
-  private void sendToLeader(Message held) {
+  private void sendToLeader(Inputs held) {
     if (sentWindow != certificates.getCurrentWindow()) {
       sentWindow = certificates.getCurrentWindow();
       servedMs = context.getNowMs();
-      context.send(context.schedule.getLeader(sentWindow), held);
+      context.send(
+          context.schedule.getLeader(sentWindow),
+          new Message.InputEscalation(context.getEpochNumber(), held));
     }
   }
 
   /** Returns whether an honest leader adds a block for the input of {@code escalation}. */
-  boolean needsBlock(int senderIndex, Message escalation) {
+  boolean needsBlock(int senderIndex, Inputs escalation) {
     LedgerState tip = tree.getTipState();
     return tip.epoch().number() == context.getEpochNumber()
         && pipeline.needsBlock(senderIndex, escalation, tip);

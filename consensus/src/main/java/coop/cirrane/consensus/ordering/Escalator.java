@@ -4,6 +4,7 @@ import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.pacing.Pacemaker;
+import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.vote.Views;
@@ -74,12 +75,13 @@ public final class Escalator {
   }
 
   /** Inputs that no block can hold are tried again only after a pause. */
-  private boolean needsBlock(Message input) {
+  private boolean needsBlock(Inputs input) {
     dueMs = context.getNowMs() + pacemaker.getTimeoutMs() / 2;
     return escalatedInput.needsBlock(context.selfIndex, input);
   }
 
-  private void sendToAllNodes(Message message) {
+  private void sendToAllNodes(Inputs input) {
+    Message message = new Message.InputEscalation(context.getEpochNumber(), input);
     context.send(context.schedule.streamNodesByWeight(), message);
     sentMs = context.getNowMs();
     sentView = certificates.getCurrentView();

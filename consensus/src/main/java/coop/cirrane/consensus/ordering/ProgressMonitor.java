@@ -1,5 +1,6 @@
 package coop.cirrane.consensus.ordering;
 
+import coop.cirrane.consensus.casting.ConsentCollector;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
@@ -21,6 +22,7 @@ public final class ProgressMonitor {
   private final BlockFetcher fetcher;
   private final CertificateFetcher certificateFetcher;
   private final EscalatedInput escalatedInput;
+  private final ConsentCollector consents;
   private long stallHandledMs = ReplicaContext.NEVER_MS;
 
   public ProgressMonitor(
@@ -31,7 +33,8 @@ public final class ProgressMonitor {
       Voter voter,
       BlockFetcher fetcher,
       CertificateFetcher certificateFetcher,
-      EscalatedInput escalatedInput) {
+      EscalatedInput escalatedInput,
+      ConsentCollector consents) {
     this.context = context;
     this.certificates = certificates;
     this.tree = tree;
@@ -40,6 +43,7 @@ public final class ProgressMonitor {
     this.fetcher = fetcher;
     this.certificateFetcher = certificateFetcher;
     this.escalatedInput = escalatedInput;
+    this.consents = consents;
   }
 
   public void nullifyIfDue() {
@@ -94,6 +98,7 @@ public final class ProgressMonitor {
         || certificates.getNotarizedView() > certificates.getFinalizedView()
         || voter.hasNullifiedCurrentView()
         || escalatedInput.isPresent()
+        || consents.hasRequiredWeight()
         || (certificates.getFinalizedView() == certificates.getCommittedView()
             && (finalized.hasQueuedWork() || finalized.hasDueExpiry(expiryTimeMs)));
   }

@@ -1,5 +1,6 @@
 package coop.cirrane.consensus.ordering;
 
+import coop.cirrane.consensus.casting.ConsentCollector;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
@@ -14,13 +15,16 @@ import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.sync.BlockBudget;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.SignedBlock;
+import coop.cirrane.core.block.UpgradeConsent;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.engine.EngineState;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +43,7 @@ public final class Proposer {
   private final BlockPacer pacer;
   private final Mempool mempool;
   private final InputPipeline pipeline;
+  private final ConsentCollector consents;
   private final Consumer<PendingBlock> onProposed;
 
   private @Nullable PendingBlock lastProposal;
@@ -60,6 +65,7 @@ public final class Proposer {
       Pacemaker pacemaker,
       BlockClock clock,
       InputPipeline pipeline,
+      ConsentCollector consents,
       Consumer<PendingBlock> onProposed) {
     this.context = context;
     this.certificates = certificates;
@@ -67,9 +73,10 @@ public final class Proposer {
     this.voter = voter;
     this.pacemaker = pacemaker;
     this.clock = clock;
-    pacer = new BlockPacer(context, certificates, pipeline::getBatchIntervalMs);
+    pacer = new BlockPacer(context, certificates);
     mempool = pipeline.getMempool();
     this.pipeline = pipeline;
+    this.consents = consents;
     this.onProposed = onProposed;
   }
 
@@ -128,8 +135,7 @@ public final class Proposer {
 
   private long getBatchDueMs() {
     return mempool.proposals.hasProposals()
-        ? lastBatchMs
-            + Math.max(context.replica.config().batchIntervalMs(), pipeline.getBatchIntervalMs())
+        ? lastBatchMs + context.replica.config().batchIntervalMs()
         : Long.MAX_VALUE;
   }
 
@@ -208,11 +214,15 @@ public final class Proposer {
             || parent.hasDueExpiry(timestampMs)
             || mempool.proposals.isEmptyBlockDue(parent, timestampMs)
             || isEmptyBlockDue(parentView, view);
+    if (!(parent instanceof EngineState state)) {
+      proposeBeforeUpgrade(parent, view, timestampMs, isRequired);
+      return;
+    }
     long batchDueMs = getBatchDueMs();
     long workDueMs =
         isRequired || batchDueMs <= nowMs || mempool.hasOtherItems()
             ? ReplicaContext.NEVER_MS
-            : Math.min(batchDueMs, pipeline.getDueMs(parent));
+            : Math.min(batchDueMs, pipeline.getDueMs(state));
     if (nowMs < workDueMs) {
       pacer.onWait();
       if (workDueMs != Long.MAX_VALUE) {
@@ -226,7 +236,7 @@ public final class Proposer {
       return;
     }
     boolean allowsInputs = allowsInputs(parent);
-    InputPipeline.Draft draft = pipeline.startBlock(parent, view, timestampMs, allowsInputs);
+    BlockDraft draft = pipeline.startBlock(state, view, timestampMs, allowsInputs);
     boolean isTooSlow = pacer.updateLag(view, pacemaker.getPace().getUsualGapMs());
     boolean isTimeOver =
         isTooSlow
@@ -249,6 +259,21 @@ public final class Proposer {
         voter.nullify(
             view + 1, isTooSlow ? "this node cannot keep the pace" : Pacemaker.HANDOVER_REASON);
       }
+    }
+  }
+
+  /** Under rules versions 1 to 3, a block is the upgrade or has no input. */
+  private void proposeBeforeUpgrade(
+      LedgerState parent, long view, long timestampMs, boolean isRequired) {
+    Ledger ledger = context.replica.ledger();
+    Optional<UpgradeConsent> consent = consents.findConsent().filter(_ -> allowsInputs(parent));
+    if (consent.isPresent() || isRequired) {
+      ExecutedBlock executed =
+          consent.isPresent()
+              ? ledger.buildUpgrade(parent, view, context.selfIndex, timestampMs, consent.get())
+              : ledger.startBlock(parent, view, context.selfIndex, timestampMs).build();
+      pacer.onBlockBuilt(executed.block(), context.getNowMs());
+      sign(executed.block(), executed);
     }
   }
 

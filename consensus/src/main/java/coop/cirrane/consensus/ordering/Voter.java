@@ -133,8 +133,6 @@ public final class Voter {
       arrivalTimesMs.putIfAbsent(pending.view(), context.replica.host().getWallTimeMs());
       if (pending.isInvalid()) {
         nullify(certificates.getCurrentView(), "a block of its leader is invalid");
-      } else if (pending.exceedsExpiryLimit()) {
-        nullify(certificates.getCurrentView(), "a block of its leader expires too many proposals");
       }
       // A node that has returned from a pause does not check or store the blocks that it missed.
       if (pending.getExecuted() != null

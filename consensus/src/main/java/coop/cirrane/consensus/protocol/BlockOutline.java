@@ -1,21 +1,71 @@
 package coop.cirrane.consensus.protocol;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.BodyPart;
+import coop.cirrane.core.block.PartsBody;
 import coop.cirrane.core.block.SignedBlock;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.crypto.Ed25519Signature;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
-/** A signed block without the inputs that its leader has sent ahead in {@link BlockPart}s. */
-public interface BlockOutline extends Encodable {
-  BlockHeader header();
+/**
+ * A signed block whose body is the {@link BodySegment}s of its view from {@code firstIndex} to
+ * before {@code endIndex}, followed by {@code lastParts}.
+ */
+public record BlockOutline(
+    BlockHeader header,
+    Ed25519Signature signature,
+    int firstIndex,
+    int endIndex,
+    List<BodyPart> lastParts)
+    implements Encodable {
+  public BlockOutline {
+    checkArgument(
+        firstIndex < endIndex, "firstIndex must be < endIndex %s, got %s", endIndex, firstIndex);
+    lastParts = List.copyOf(lastParts);
+  }
 
-  Ed25519Signature signature();
+  public static BlockOutline read(ByteReader reader) {
+    return new BlockOutline(
+        BlockHeader.read(reader),
+        reader.readEd25519Signature(),
+        reader.readCount(PartId.OUTLINE_INDEX),
+        reader.readCount(PartId.OUTLINE_INDEX),
+        reader.readList(PartsBody.MAX_PART_COUNT, BodyPart::read));
+  }
 
-  List<PartId> partIds();
+  @Override
+  public void write(ByteWriter writer) {
+    writer.write(header).writeFixed(signature.toBytes());
+    writer.writeCount(firstIndex).writeCount(endIndex).writeList(lastParts);
+  }
 
-  default SignedClaim.OfVote toClaim() {
-    return SignedBlock.createClaim(header(), header().computeHash(), signature());
+  public SignedClaim.OfVote toClaim() {
+    return SignedBlock.createClaim(header, header.computeHash(), signature);
+  }
+
+  public List<PartId> partIds() {
+    return IntStream.range(firstIndex, endIndex)
+        .mapToObj(index -> new PartId(header.view(), index))
+        .toList();
+  }
+
+  /**
+   * Returns nothing unless the segments of {@link #partIds} give the body that the header names.
+   */
+  public Optional<SignedBlock> assemble(List<BodySegment> segments) {
+    List<BodyPart> parts = new ArrayList<>();
+    segments.forEach(segment -> parts.addAll(segment.parts()));
+    parts.addAll(lastParts);
+    return Block.assemble(header, parts).map(block -> new SignedBlock(block, signature));
   }
 }

@@ -16,13 +16,13 @@ import org.jspecify.annotations.Nullable;
  * payload.
  *
  * @param payload an encoded {@link BlockOutline} if {@code id} says so, and otherwise a {@link
- *     BodySegment}, or before rules version 4 a block body with {@link StreamedInputs}
+ *     BodySegment}
  */
 public record BlockPart(PartId id, byte[] payload, StreamKey key, Ed25519Signature signature)
     implements Encodable {
   public static final int MAX_PAYLOAD_BYTES = 64 << 10;
 
-  /** The most inputs that a leader puts into a part, which leaves space for opening hashes. */
+  /** The most inputs that a leader puts into a part, which leaves space for anchors. */
   public static final int MAX_INPUT_BYTES = 48 << 10;
 
   /** {@code signer} holds the private half of {@code key}. */

@@ -25,7 +25,7 @@ public record BodySegment(Digest parentHash, long timestampMs, int firstIndex, L
     return new BodySegment(
         Digest.read(reader),
         reader.readLong(),
-        reader.readCount(PartId.COMPACT_BLOCK_INDEX - 1),
+        reader.readCount(PartId.OUTLINE_INDEX - 1),
         reader.readList(PartsBody.MAX_PART_COUNT, BodyPart::read));
   }
 

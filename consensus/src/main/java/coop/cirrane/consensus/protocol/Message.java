@@ -1,8 +1,6 @@
 package coop.cirrane.consensus.protocol;
 
 import coop.cirrane.core.ballot.BallotSet;
-import coop.cirrane.core.ballot.LateBallots;
-import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
@@ -33,9 +31,6 @@ public sealed interface Message extends Encodable {
   /** More than an honest node has in flight. */
   int MAX_SET_CLAIM_COUNT = 256;
 
-  /** More than the claim budgets hold of a signer with a third of the weight. */
-  int MAX_RECOVERY_SET_COUNT = 16_384;
-
   long epoch();
 
   /** Returns the unverified certificates of {@link #epoch} that this message lists. */
@@ -44,7 +39,7 @@ public sealed interface Message extends Encodable {
   }
 
   static Message read(ByteReader reader) {
-    int tag = reader.readTag(29);
+    int tag = reader.readTag(25);
     long epoch = reader.readLong();
     return switch (tag) {
       case 0 ->
@@ -53,10 +48,6 @@ public sealed interface Message extends Encodable {
       case 1 -> new RelayAck(epoch, reader.readLong());
       case 2 -> new Vote(epoch, Statement.read(reader), reader.readUncompressedBlsSignature());
       case 3 -> new Certificates(epoch, readCertificates(reader));
-      case 4 ->
-          new Ballots(
-              epoch, reader.readBoolean(), SharedSet.readAll(reader, Ballots.MAX_SET_COUNT));
-      case 5 -> new Submission(epoch, BlockBody.read(reader));
       case 6 ->
           new Status(
               epoch,
@@ -79,8 +70,7 @@ public sealed interface Message extends Encodable {
               reader.readBoolean(),
               reader.readLong(),
               readCertificates(reader),
-              readClaims(reader),
-              BallotSet.readAll(reader, MAX_RECOVERY_SET_COUNT));
+              readClaims(reader));
       case 15 ->
           new Claims(epoch, readClaims(reader), BallotSet.readAll(reader, MAX_SET_CLAIM_COUNT));
       case 17 ->
@@ -92,7 +82,7 @@ public sealed interface Message extends Encodable {
       case 18 ->
           new BlockAnnouncement(
               epoch, reader.readLong(), Digest.read(reader), readCertificates(reader));
-      case 19 -> new Escalation(epoch, BlockBody.read(reader));
+
       case 20 -> new Decline(epoch, reader.readLong());
       case 21 -> new ClockQuery(epoch, reader.readLong());
       case 22 -> new ClockReply(epoch, reader.readLong(), reader.readLong(), reader.readInt());
@@ -100,16 +90,15 @@ public sealed interface Message extends Encodable {
           new Part(epoch, BlockPart.read(reader), readCertificates(reader), reader.readTag(3) - 1);
       case 24 ->
           new PartRequest(
-              epoch, reader.readLong(), reader.readList(CompactBlock.MAX_PART_COUNT, PartId::read));
-      case 25 ->
+              epoch, reader.readLong(), reader.readList(PartId.OUTLINE_INDEX, PartId::read));
+      case 4 ->
           new Records(
               epoch,
               reader.readBoolean(),
               reader.readList(Records.MAX_RECORD_COUNT, SubmittedRecord::read));
-      case 26 -> new InputSubmission(epoch, Inputs.read(reader));
-      case 27 -> new InputEscalation(epoch, Inputs.read(reader));
-      case 28 -> new Consent(epoch, reader.readUncompressedBlsSignature());
-      default -> new LateVote(epoch, LateBallots.read(reader));
+      case 5 -> new InputSubmission(epoch, Inputs.read(reader));
+      case 19 -> new InputEscalation(epoch, Inputs.read(reader));
+      default -> new Consent(epoch, reader.readUncompressedBlsSignature());
     };
   }
 
@@ -175,7 +164,7 @@ public sealed interface Message extends Encodable {
     }
   }
 
-  /** Asks a sender of the compact block of {@code view} for parts to which it refers. */
+  /** Asks a sender of the outline of {@code view} for parts to which it refers. */
   record PartRequest(long epoch, long view, List<PartId> partIds) implements Message {
     @Override
     public void write(ByteWriter writer) {
@@ -208,48 +197,6 @@ public sealed interface Message extends Encodable {
   }
 
   /**
-   * Ballot sets of the sender, or of the nodes that it relays for, whose signatures it has
-   * verified.
-   *
-   * @param isForRelay whether the receiver should pass the sets on to the leader
-   */
-  record Ballots(long epoch, boolean isForRelay, List<SharedSet> sets) implements Message {
-    public static final int MAX_SET_COUNT = 64;
-
-    @Override
-    public void write(ByteWriter writer) {
-      SharedSet.writeAll(writer.writeByte(4).writeLong(epoch).writeBoolean(isForRelay), sets);
-    }
-  }
-
-  /** The sender's own choices on closed batches. */
-  record LateVote(long epoch, LateBallots record) implements Message {
-    @Override
-    public void write(ByteWriter writer) {
-      writer.writeByte(16).writeLong(epoch).write(record);
-    }
-  }
-
-  /** Proposals, withdrawals, evidence and rejoin records for a leader's next blocks. */
-  record Submission(long epoch, BlockBody items) implements Message {
-    @Override
-    public void write(ByteWriter writer) {
-      writer.writeByte(5).writeLong(epoch).write(items);
-    }
-  }
-
-  /**
-   * One input that an idle leader has not taken: from its holder to all nodes, and from each of
-   * them to the leader.
-   */
-  record Escalation(long epoch, BlockBody input) implements Message {
-    @Override
-    public void write(ByteWriter writer) {
-      writer.writeByte(19).writeLong(epoch).write(input);
-    }
-  }
-
-  /**
    * Records of the sender, or of other nodes whose Ed25519 signatures it has verified.
    *
    * @param isForRelay whether the receiver should pass them on to the leader
@@ -259,23 +206,26 @@ public sealed interface Message extends Encodable {
 
     @Override
     public void write(ByteWriter writer) {
-      writer.writeByte(25).writeLong(epoch).writeBoolean(isForRelay).writeList(records);
+      writer.writeByte(4).writeLong(epoch).writeBoolean(isForRelay).writeList(records);
     }
   }
 
-  /** Proposals, withdrawals, evidence and a fence for a leader's next blocks of rules version 4. */
+  /** Proposals, withdrawals, evidence and a fence for a leader's next blocks. */
   record InputSubmission(long epoch, Inputs inputs) implements Message {
     @Override
     public void write(ByteWriter writer) {
-      writer.writeByte(26).writeLong(epoch).write(inputs);
+      writer.writeByte(5).writeLong(epoch).write(inputs);
     }
   }
 
-  /** Like {@link Escalation}, from rules version 4 on. */
+  /**
+   * At most one input that an idle leader has not taken: from its holder to all nodes, and from
+   * each of them to the leader.
+   */
   record InputEscalation(long epoch, Inputs input) implements Message {
     @Override
     public void write(ByteWriter writer) {
-      writer.writeByte(27).writeLong(epoch).write(input);
+      writer.writeByte(19).writeLong(epoch).write(input);
     }
   }
 
@@ -283,7 +233,7 @@ public sealed interface Message extends Encodable {
   record Consent(long epoch, BlsSignature signature) implements Message {
     @Override
     public void write(ByteWriter writer) {
-      writer.writeByte(28).writeLong(epoch).writeFixed(signature.toBytes());
+      writer.writeByte(16).writeLong(epoch).writeFixed(signature.toBytes());
     }
   }
 
@@ -440,8 +390,7 @@ public sealed interface Message extends Encodable {
       boolean isReady,
       long highestWindow,
       List<Certificate> certificates,
-      List<SignedClaim> claims,
-      List<BallotSet> sets)
+      List<SignedClaim> claims)
       implements Message {
     public static final long NO_JOURNAL = -1;
 
@@ -455,7 +404,6 @@ public sealed interface Message extends Encodable {
           .writeLong(highestWindow)
           .writeList(certificates)
           .writeList(claims);
-      BallotSet.writeAll(writer, sets);
     }
   }
 

@@ -9,16 +9,11 @@ import coop.cirrane.core.vote.Views;
  * Names a {@link BlockPart}.
  *
  * @param view the view of the block that the leader was preparing when it sent the part
- * @param index counts the parts of that view, or is {@link #COMPACT_BLOCK_INDEX}
+ * @param index counts the parts of that view, or is {@link #OUTLINE_INDEX}
  */
 public record PartId(long view, int index) implements Encodable {
-  /** The index of the part that holds the view's {@link CompactBlock}. All others are lower. */
-  public static final int COMPACT_BLOCK_INDEX = 127;
-
-  /**
-   * The views, from its own on, whose blocks may refer to a part. A batch can wait for 4 blocks.
-   */
-  public static final int LIFETIME_VIEW_COUNT = 6;
+  /** The index of the part that holds the view's {@link BlockOutline}. All others are lower. */
+  public static final int OUTLINE_INDEX = 127;
 
   /** The parts that share their gateways and relays. A block waits for the slowest of those. */
   private static final int PARTS_PER_ROUTE = 12;
@@ -28,7 +23,7 @@ public record PartId(long view, int index) implements Encodable {
   }
 
   static PartId read(ByteReader reader) {
-    return new PartId(reader.readLong(), reader.readCount(COMPACT_BLOCK_INDEX));
+    return new PartId(reader.readLong(), reader.readCount(OUTLINE_INDEX));
   }
 
   @Override
@@ -36,8 +31,8 @@ public record PartId(long view, int index) implements Encodable {
     writer.writeLong(view).writeCount(index);
   }
 
-  public boolean isCompactBlock() {
-    return index == COMPACT_BLOCK_INDEX;
+  public boolean isOutline() {
+    return index == OUTLINE_INDEX;
   }
 
   /**
@@ -45,15 +40,7 @@ public record PartId(long view, int index) implements Encodable {
    * parts of a very large block the next ones of the window.
    */
   public long getRouteView() {
-    long offset = isCompactBlock() ? 0 : index / PARTS_PER_ROUTE;
+    long offset = isOutline() ? 0 : index / PARTS_PER_ROUTE;
     return Views.getFirstView(Views.getWindow(view)) + (view + offset) % Views.WINDOW_LENGTH;
-  }
-
-  /** Returns whether the compact block of {@code blockView} may refer to this part. */
-  public boolean isUsableAt(long blockView) {
-    return !isCompactBlock()
-        && Views.getWindow(view) == Views.getWindow(blockView)
-        && view <= blockView
-        && blockView - view < LIFETIME_VIEW_COUNT;
   }
 }

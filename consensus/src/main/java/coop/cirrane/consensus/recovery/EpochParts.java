@@ -11,7 +11,6 @@ record EpochParts(
     EpochContext context,
     CertificateStore certificates,
     BlockTree tree,
-    RejoinSink submissions,
     OwnFence.Sink fenceSink,
     Runnable disableVoting) {
   RestartRules.Quorum getQuorum() {

@@ -5,7 +5,10 @@ import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
 import java.util.Arrays;
 
-/** Limits each node's recovery queries, since one small query can return all its held ballots. */
+/**
+ * Limits each node's recovery queries, since one small query can return many certificates and
+ * votes.
+ */
 public final class QueryLimiter {
   private final EpochContext context;
   private final long[] answeredMs;

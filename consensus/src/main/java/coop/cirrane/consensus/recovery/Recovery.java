@@ -8,6 +8,8 @@ import com.google.common.math.LongMath;
 import coop.cirrane.consensus.casting.OwnFence;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.pacing.CatchUpRules;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.recovery.RecoveryState.Complete;
 import coop.cirrane.consensus.recovery.RecoveryState.ForcePending;
@@ -22,15 +24,12 @@ import coop.cirrane.consensus.safety.RestartRules.Permission;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningHistory;
 import coop.cirrane.consensus.signing.SigningRequest;
-import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.Head;
-import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
-import coop.cirrane.ledger.Batch;
-import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
 import java.math.RoundingMode;
 import java.util.Comparator;
@@ -52,9 +51,25 @@ public final class Recovery {
 
   private static final int LOGGED_ROUND_PERIOD = 60;
 
+  /** A leader normally ends the window for a committed fence, and each fence costs a token. */
+  private static final long FENCE_RENEWAL_DELAY_MS =
+      Tuning.REJOIN_INTERVAL_MS + 2 * Tuning.MIN_WINDOW_MS;
+
   /** What recovery keeps for an epoch in which an earlier process of this node may have signed. */
-  private record Attempt(
-      EpochParts parts, PeerAnswers answers, JournalAudit audit, RejoinProof rejoins) {}
+  private static final class Attempt {
+    final EpochParts parts;
+    final PeerAnswers answers;
+    final JournalAudit audit;
+
+    /** Whether a committed block holds a nonce that no earlier process can have known. */
+    boolean isFenceCommitted;
+
+    Attempt(EpochParts parts, JournalAudit audit) {
+      this.parts = parts;
+      this.audit = audit;
+      answers = new PeerAnswers(parts.context());
+    }
+  }
 
   private final ReplicaContext replica;
   private final OwnFence fence;
@@ -72,18 +87,6 @@ public final class Recovery {
 
   /** Holds while {@link #history} is that of a new key, and the signer has no journal yet. */
   private boolean isFirstStart;
-
-  /** The last view whose batch an earlier process may have voted on. */
-  private long lastEarlierView = Views.BASE_VIEW;
-
-  /** The epoch of {@link #lastEarlierView}. */
-  private long completedEpoch = -1;
-
-  /** Whether the chain holds a rejoin nonce of this process. */
-  private boolean hasRejoined;
-
-  /** Whether a choice waits for that, although the node has resumed. */
-  private boolean isRejoinRequested;
 
   public Recovery(ReplicaContext replica, List<JournalRecord> journalRecords, OwnFence fence) {
     this.fence = fence;
@@ -119,39 +122,6 @@ public final class Recovery {
   /** Returns what this node signed before it started. */
   public SigningHistory getHistory() {
     return history;
-  }
-
-  /** Returns the choices that this node is known to have signed before it started. */
-  public ChoiceVector getSignedChoices(Batch batch) {
-    return attempt != null
-        ? attempt.audit.getSignedChoices(batch)
-        : history
-            .findChoices(replica.getFinalizedState().epoch().number(), batch.openingHash())
-            .orElseGet(() -> ChoiceVector.createBlank(batch.size()));
-  }
-
-  /**
-   * Returns whether a new choice must wait, because it could contradict one that a peer has yet to
-   * expose, or needs {@link #requestRejoinIfMissing}.
-   */
-  public boolean isAwaitingSheets(Batch batch) {
-    return !new EpochView(completedEpoch, lastEarlierView)
-            .isBefore(batch.openingHeader().epochView())
-        && getSignedChoices(batch).countBallots() < batch.size()
-        && (requestRejoinIfMissing()
-            || (replica.getFinalizedState().epoch().number() == completedEpoch
-                && requireNonNull(attempt).answers.isAnswerOutstanding()));
-  }
-
-  /**
-   * Returns whether a new choice on a proposal from before the start must wait for a rejoin record,
-   * which is then submitted. A resumed node's journal may lack a choice, and only a committed
-   * rejoin excuses another one in a later epoch or a late record.
-   */
-  public boolean requestRejoinIfMissing() {
-    boolean hasEarlierBlocks = completedEpoch > 0 || lastEarlierView > Views.BASE_VIEW;
-    isRejoinRequested = hasEarlierBlocks && !hasRejoined;
-    return isRejoinRequested;
   }
 
   /** Returns the value of {@link Message.RecoveryReply#highestWindow} for this node. */
@@ -219,7 +189,6 @@ public final class Recovery {
       EpochContext context,
       CertificateStore certificates,
       BlockTree tree,
-      RejoinSink submissions,
       OwnFence.Sink fenceSink,
       Runnable disableVoting) {
     if (state instanceof Forced forced) {
@@ -232,22 +201,10 @@ public final class Recovery {
     boolean mayHaveSigned = !isComplete() || isAuditOpen;
     attempt = null;
     if (mayHaveSigned && context.selfIndex >= 0) {
-      EpochParts parts =
-          new EpochParts(context, certificates, tree, submissions, fenceSink, disableVoting);
-      attempt =
-          new Attempt(
-              parts,
-              new PeerAnswers(context),
-              new JournalAudit(parts, this::getHistory, this::onJournalStale),
-              createRejoinProof(parts));
+      EpochParts parts = new EpochParts(context, certificates, tree, fenceSink, disableVoting);
+      attempt = new Attempt(parts, new JournalAudit(parts, this::getHistory, this::onJournalStale));
       attempt.audit.checkStoredState();
     }
-  }
-
-  private RejoinProof createRejoinProof(EpochParts parts) {
-    return parts.context().epoch.rulesVersion() >= RulesVersion.FOURTH
-        ? new FenceSubmitter(parts, fence)
-        : new RejoinSubmitter(parts);
   }
 
   /** Must see each request of this process before the signer does. */
@@ -265,32 +222,25 @@ public final class Recovery {
     }
   }
 
-  /** Discards the answers and the rejoin nonces, which say nothing about later signatures. */
+  /** Discards the answers and the fence, which say nothing about later signatures. */
   private void restartQuerying(Attempt current) {
     state = new Querying();
     fence.discard();
-    attempt =
-        new Attempt(
-            current.parts,
-            new PeerAnswers(current.parts.context()),
-            current.audit,
-            createRejoinProof(current.parts));
+    attempt = new Attempt(current.parts, current.audit);
   }
 
   /** Must be called before the block's epoch is closed. */
-  public void onCommitted(ExecutedBlock executed, Optional<Head> head) {
+  public void onCommitted(Block block, Optional<Head> head) {
     if (attempt == null) {
       return;
     }
     endFirstStartIfOver(attempt);
     attempt.answers.onCommitted();
-    attempt.audit.checkBlock(executed);
-    attempt.rejoins.onCommitted(executed.block());
-    if (!attempt.rejoins.isCommitted() || head.isEmpty()) {
+    attempt.audit.checkBlock(block);
+    attempt.isFenceCommitted |= fence.isCommittedAt(block.header().height());
+    if (!attempt.isFenceCommitted || head.isEmpty()) {
       return;
     }
-    hasRejoined = true;
-    isRejoinRequested = false;
     attempt.audit.onRejoinFinalized(head.get().header().view());
     if (!(state instanceof Complete || state instanceof Rejoined)) {
       state = new Rejoined(head.get().header().epochView());
@@ -332,8 +282,7 @@ public final class Recovery {
       current.parts.context().ignoreNode(senderIndex, "invalid signature in a recovery reply");
       return false;
     }
-    current.audit.checkSheets(reply);
-    current.audit.checkExposedSheets();
+
     current.answers.addAnswer(senderIndex, reply);
     return true;
   }
@@ -353,13 +302,14 @@ public final class Recovery {
           case Rejoined rejoined -> resumeIfWindowIsStuck(current, rejoined.rejoinView());
           case Forced _, Complete _ -> OptionalLong.empty();
         };
-    // After the record is final, another one makes a leader end the window.
-    if ((!isComplete() || isRejoinRequested)
+    // After the fence is final, another one makes a leader end the window.
+    if (!isComplete()
+        && !CatchUpRules.isLagging(current.parts.certificates())
         && current.answers.hasQuorumAnswered()
         && (!(state instanceof Querying)
             || !RestartRules.isStallProved(
                 current.parts.getQuorum(), current.answers.getWeights()))) {
-      current.rejoins.submitIfDue();
+      fence.renewIfDue(current.parts.context(), current.parts.fenceSink(), FENCE_RENEWAL_DELAY_MS);
     }
     return firstView;
   }
@@ -398,7 +348,7 @@ public final class Recovery {
 
   private OptionalLong resumeIfAllowed(Attempt current) {
     endFirstStartIfOver(current);
-    current.audit.checkExposedSheets();
+
     if (!RestartRules.mayResume(
         current.parts.getQuorum(),
         current.answers.getWeights(),
@@ -429,7 +379,7 @@ public final class Recovery {
   }
 
   private void startJournalIfUnusable(Attempt current, EpochView rejoinView) {
-    current.audit.checkExposedSheets();
+
     if (!history.isUsable()) {
       startJournal(RestartRules.computeRejoinFloor(rejoinView));
     }
@@ -481,11 +431,6 @@ public final class Recovery {
       return false;
     }
     state = new Complete(basis);
-    completedEpoch = current.parts.context().getEpochNumber();
-    lastEarlierView =
-        Math.max(
-            current.parts.certificates().getNotarizedView(),
-            current.parts.tree().getTipState().view());
     current.parts.context().log(description);
     return true;
   }

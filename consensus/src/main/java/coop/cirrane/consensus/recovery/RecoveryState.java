@@ -21,13 +21,13 @@ import coop.cirrane.core.vote.EpochView;
  */
 sealed interface RecoveryState {
 
-  /** The node signs only rejoin records, and asks its peers what they hold of its signatures. */
+  /** The node signs only fences, and asks its peers what they hold of its signatures. */
   record Querying() implements RecoveryState {}
 
   /** Like {@link Querying}, with the operator's consent to vote without a journal. */
   record ForcePending(int toleratedPercent) implements RecoveryState {}
 
-  /** The node votes on ordering, so that rejoins can commit. It casts no ballot. */
+  /** The node votes on ordering, so that fences can commit. It casts no ballot. */
   record Forced(int toleratedPercent, ForcedNullifier nullifier) implements RecoveryState {}
 
   /** No earlier process has signed beyond the window of {@code rejoinView}. */

@@ -2,6 +2,7 @@ package coop.cirrane.consensus.recovery;
 
 import coop.cirrane.consensus.safety.RestartRules;
 import coop.cirrane.core.vote.Views;
+import coop.cirrane.ledger.engine.EngineState;
 
 /**
  * What a recovering node waits for.
@@ -77,9 +78,9 @@ public record RecoveryStatus(
                       toleratedPercent,
                       parts.certificates().getCurrentWindow(),
                       Views.getWindow(nullifier.getFirstVotingView()))
-              : "The forced recovery waits for a commit quorum to commit this node's rejoin record.";
+              : "The forced recovery waits for a commit quorum to commit this node's fence.";
       case RecoveryState.Rejoined rejoined ->
-          "The rejoin record is final. The node waits for the end of window %s."
+          "The fence is final. The node waits for the end of window %s."
               .formatted(Views.getWindow(rejoined.rejoinView().view()));
       case RecoveryState.Complete _ ->
           "The signing journal follows final blocks that the ledger of height %s lacks. The node waits for a peer that has the later blocks; keep that peer's data."
@@ -99,12 +100,16 @@ public record RecoveryStatus(
       return "The node is fetching the final blocks after height %s."
           .formatted(parts.context().replica.getFinalizedState().height());
     }
+    if (!(parts.context().replica.getFinalizedState() instanceof EngineState)
+        && weights.readyWeight() >= quorum.commitWeight()) {
+      return "The node waits for the upgrade to rules version 4, before which it cannot rejoin.";
+    }
     if (hasJournal || !answers.isStalled()) {
-      return "The node waits for the other nodes to commit its rejoin record.";
+      return "The node waits for the other nodes to commit its fence.";
     }
     String wait =
         ("The node has no usable signing journal, and waits for other nodes with a weight of %s to"
-                + " commit its rejoin record. Nodes with %s vote, %s have no journal, and %s have"
+                + " commit its fence. Nodes with %s vote, %s have no journal, and %s have"
                 + " not answered. ")
             .formatted(
                 quorum.commitWeight(),

@@ -3,6 +3,7 @@ package coop.cirrane.consensus.safety;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.codec.Digest;
@@ -10,9 +11,9 @@ import coop.cirrane.core.vote.Views;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.InvalidBlockException;
 import coop.cirrane.ledger.Ledger;
-import coop.cirrane.ledger.LedgerLimits;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.engine.BlockOutcome;
+import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.ledger.table.StateChange;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -87,8 +88,7 @@ public final class BlockTree {
   }
 
   /**
-   * Executes the lowest due block whose parent is executed, and returns it. It may prove invalid,
-   * or to exceed the expiry limit.
+   * Executes the lowest due block whose parent is executed, and returns it. It may prove invalid.
    */
   public Optional<PendingBlock> executeNext() {
     for (PendingBlock pending : getBlocksFrom(0)) {
@@ -122,39 +122,38 @@ public final class BlockTree {
     return true;
   }
 
-  /** Returns false if {@code pending} must wait. A certified block never does. */
+  /**
+   * Returns false if {@code pending} must wait. A certified block never does. Inputs of rules
+   * versions 1 to 3 always wait for a certificate of an earlier release, so they get no vote.
+   */
   private boolean executeWithinLimits(PendingBlock pending, LedgerState parentState) {
-    if ((pending.exceedsExpiryLimit || !hasSpaceForDecisions(pending))
-        && !computeCertifiedHashes().contains(pending.hash())) {
-      return false;
-    }
     try {
-      pending.executed = executeBlock(pending, parentState);
-      if (pending.executed == null) {
-        pending.exceedsExpiryLimit = true;
-      } else {
-        pending.retainedByteCount = countRetainedBytes(pending.executed);
-        pending.decisionByteCount =
-            pending.executed instanceof BlockOutcome
-                ? pending.retainedByteCount
-                : countDecisionBytes(pending.executed);
+      if ((hasEarlierInputs(pending.block(), parentState) || !hasCapacity(pending))
+          && !computeCertifiedHashes().contains(pending.hash())) {
+        return false;
       }
+      pending.executed = executeBlock(pending, parentState);
+      pending.retainedByteCount = countRetainedBytes(pending.executed);
     } catch (InvalidBlockException | DecodingException e) {
       markInvalid(pending, String.valueOf(e.getMessage()));
     }
     return true;
   }
 
-  private @Nullable ExecutedBlock executeBlock(PendingBlock pending, LedgerState parentState)
+  private static boolean hasEarlierInputs(Block block, LedgerState parentState) {
+    return !(parentState instanceof EngineState)
+        && !block.hasParts()
+        && block.getBody().countInputs() > 0;
+  }
+
+  private ExecutedBlock executeBlock(PendingBlock pending, LedgerState parentState)
       throws InvalidBlockException {
     PartialExecution partial = pending.partialExecution;
     pending.partialExecution = null;
     if (partial != null && partial.parent().equals(parentState)) {
       return partial.finishBlock(pending.block());
     }
-    return pending.exceedsExpiryLimit
-        ? ledger.execute(parentState, pending.block())
-        : ledger.executeWithinExpiryLimit(parentState, pending.block()).orElse(null);
+    return ledger.execute(parentState, pending.block());
   }
 
   /** Requires the execution of the block's own first parts, at its time. */
@@ -166,17 +165,10 @@ public final class BlockTree {
   }
 
   /** Other blocks must not exclude the one that the next vote needs. */
-  private boolean hasSpaceForDecisions(PendingBlock pending) {
+  private boolean hasCapacity(PendingBlock pending) {
     return pending.view() == certificates.getCurrentView()
-        || blocksByHash.values().stream().mapToLong(held -> held.decisionByteCount).sum()
+        || blocksByHash.values().stream().mapToLong(held -> held.retainedByteCount).sum()
             < MAX_DECISION_BYTES;
-  }
-
-  private static long countDecisionBytes(ExecutedBlock executed) {
-    return executed.decisions().stream()
-        .mapToLong(
-            decided -> DECISION_OVERHEAD_BYTES + LedgerLimits.getByteCount(decided.proposal()))
-        .sum();
   }
 
   /** Reads no proposal, since that of a cold page is on disk. The rows hold the passed values. */

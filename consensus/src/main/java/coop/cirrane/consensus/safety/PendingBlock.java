@@ -23,12 +23,9 @@ public final class PendingBlock {
   @Nullable ExecutedBlock executed;
   @Nullable PartialExecution partialExecution;
   boolean isInvalid;
-  boolean exceedsExpiryLimit;
+
   boolean hasValidSignatures;
   Storage storage = Storage.NONE;
-
-  /** The estimated memory of its decisions; 0 for an own or a tail block. */
-  long decisionByteCount;
 
   /** From rules version 4 on, the estimated memory of all its effects; 0 for a tail block. */
   long retainedByteCount;
@@ -65,11 +62,6 @@ public final class PendingBlock {
 
   public boolean isInvalid() {
     return isInvalid;
-  }
-
-  /** Returns whether no honest leader builds it, so that it is executed only if it is certified. */
-  public boolean exceedsExpiryLimit() {
-    return exceedsExpiryLimit;
   }
 
   /** Returns whether this node has verified every signature in the body. */

@@ -26,13 +26,13 @@ public final class RestartRules {
     NONE,
     /** The operator has consented, and {@link #isWitnessSet} holds for the answers. */
     FORCED,
-    /** Its rejoin record is final, and {@link #computeFirstViewAfterRejoin} has been reached. */
+    /** Its fence is final, and {@link #computeFirstViewAfterRejoin} has been reached. */
     REJOINED,
     /** {@link #mayResume} has held. */
     RESUMED
   }
 
-  /** What a started node may do besides signing rejoin records. */
+  /** What a started node may do besides signing fences and its consent to the upgrade. */
   public enum Permission {
     NONE,
     /** Vote on ordering. */

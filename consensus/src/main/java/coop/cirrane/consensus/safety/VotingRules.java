@@ -41,7 +41,7 @@ public final class VotingRules {
 
   /**
    * The block must be durable, so that it can be fetched after every node has lost power. An epoch
-   * of rules version 1 is extended only by the boundary that upgrades it, or by a tail block.
+   * of rules version 1 is extended only by a boundary that upgrades it, or by a tail block.
    */
   public static boolean mayNotarize(
       PendingBlock block, BlockTree tree, CertificateStore certificates, OwnVotes votes) {
@@ -84,14 +84,6 @@ public final class VotingRules {
         && view >= certificates.getCurrentView()
         && Views.getWindow(view) == certificates.getCurrentWindow()
         && view > votes.getLastFinalizeView();
-  }
-
-  /**
-   * A rejoin relies on this rule: it shows only that the node's earlier process cannot have entered
-   * a later window, so that process must not have signed a ballot for a batch of one.
-   */
-  public static boolean maySignBallots(long openingView, CertificateStore certificates) {
-    return Views.getWindow(openingView) <= certificates.getCurrentWindow();
   }
 
   /**

@@ -15,6 +15,7 @@ import coop.cirrane.consensus.records.RecordSender;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.range.RangeChoices;
@@ -87,7 +88,7 @@ class ChoiceCollectorTest {
             ReplicaConfig.DEFAULT,
             chain.network().scheme(),
             ledger,
-            (_, cast, _) -> cast,
+            (page, _, _) -> ChoiceVector.createBlank(page.layout().size()),
             host,
             new ReplicaListener() {});
     EpochContext context =

@@ -15,14 +15,15 @@ import coop.cirrane.consensus.host.ReplicaConfig;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.consensus.host.StepDelays;
+import coop.cirrane.consensus.protocol.BlockOutline;
 import coop.cirrane.consensus.protocol.BlockPart;
 import coop.cirrane.consensus.protocol.BodySegment;
 import coop.cirrane.consensus.protocol.PartId;
-import coop.cirrane.consensus.protocol.SegmentedBlock;
 import coop.cirrane.consensus.protocol.StreamKey;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.consensus.safety.PendingBlock;
+import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.block.SignedBlock;
@@ -77,7 +78,7 @@ class SegmentExecutorTest {
                   ledgerCalls.add(method.getName());
                   return method.invoke(ledger, arguments);
                 }),
-            (_, choices, _) -> choices,
+            (page, _, _) -> ChoiceVector.createBlank(page.layout().size()),
             host,
             new ReplicaListener() {});
     return new EpochContext(replica, chain.getState().epoch(), new StepDelays(host, 400), _ -> {});
@@ -109,7 +110,7 @@ class SegmentExecutorTest {
     StreamKey key = new StreamKey(signer.getPublicKey(), signer.sign(new byte[1]));
     BlockPart part =
         BlockPart.sign(context.epoch.id(), new PartId(view, index), segment.encode(), key, signer);
-    store.addPart(part, ByteReader.decode(part.payload(), new SegmentFormat(context)::readContent));
+    store.addPart(part, ByteReader.decode(part.payload(), BodySegment::read));
     executor.onSegment(view, segment);
     runTasks();
   }
@@ -127,7 +128,7 @@ class SegmentExecutorTest {
         new SignedBlock(block, chain.getEd25519Signer(chain.getSnapshot(), 0).sign(new byte[1]));
     tree.add(PendingBlock.createReceived(signed));
     executor.onAssembled(
-        new SegmentedBlock(
+        new BlockOutline(
             block.header(),
             signed.signature(),
             firstIndex,
@@ -141,7 +142,7 @@ class SegmentExecutorTest {
   }
 
   private int countWholeExecutions() {
-    return ledgerCalls.count("executeWithinExpiryLimit");
+    return ledgerCalls.count("execute");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package coop.cirrane.consensus.protocol;
 
-import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -17,7 +16,6 @@ import coop.cirrane.consensus.protocol.Message.RecoveryQuery;
 import coop.cirrane.consensus.protocol.Message.RecoveryReply;
 import coop.cirrane.consensus.protocol.Message.RelayAck;
 import coop.cirrane.consensus.protocol.Message.Status;
-import coop.cirrane.consensus.protocol.Message.Submission;
 import coop.cirrane.consensus.protocol.Message.Vote;
 import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.consensus.signing.JournalRecord;
@@ -44,7 +42,6 @@ import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.crypto.BlsSignature;
 import java.util.Collections;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -115,13 +112,6 @@ class MessageCodecTest {
         SigningRequest::read);
   }
 
-  /** Reads during a rolling upgrade need the replies of both releases. */
-  @Test
-  void aBarrierReplyKeepsItsReleasedEncoding() {
-    byte[] bytes = HexFormat.of().parseHex("0c0000000000000001000000000000000200");
-    assertArrayEquals(bytes, ByteReader.decode(bytes, Message::read).encode());
-  }
-
   @Test
   void refusesTooManyCertificates() {
     Certificate certificate = new RandomValues(new Random(1)).nextCertificate();
@@ -182,19 +172,6 @@ class MessageCodecTest {
         new RelayAck(epoch, number),
         new Vote(epoch, statement, signature),
         new Certificates(epoch, certificates),
-        new Message.Ballots(
-            epoch,
-            isPresent,
-            sets.stream()
-                .map(
-                    set ->
-                        new SharedSet(
-                            set,
-                            Collections.nCopies(isPresent ? set.leaves().size() : 0, signature)))
-                .toList()),
-        new Message.LateVote(epoch, values.nextLateBallots()),
-        new Submission(epoch, values.nextBody()),
-        new Message.Escalation(epoch, values.nextBody()),
         new Message.Records(
             epoch,
             isPresent,
@@ -222,7 +199,7 @@ class MessageCodecTest {
         new BarrierQuery(epoch, number),
         new BarrierReply(epoch, number, certificates.stream().findFirst()),
         new RecoveryQuery(epoch, number, isPresent),
-        new RecoveryReply(epoch, number, isPresent, number, certificates, claims, sets),
+        new RecoveryReply(epoch, number, isPresent, number, certificates, claims),
         new Claims(epoch, claims, sets));
   }
 

@@ -15,6 +15,7 @@ import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.consensus.host.StepDelays;
 import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -71,7 +72,7 @@ final class PoolFixture {
             ReplicaConfig.DEFAULT,
             scheme,
             Reflection.newProxy(Ledger.class, (_, _, _) -> fail("the pool needs only its states")),
-            (_, choices, _) -> choices,
+            (page, _, _) -> ChoiceVector.createBlank(page.layout().size()),
             host,
             new ReplicaListener() {});
     context =

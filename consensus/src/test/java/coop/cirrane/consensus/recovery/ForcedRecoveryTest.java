@@ -38,7 +38,7 @@ class ForcedRecoveryTest {
   }
 
   private void startAndStall() {
-    node.storeBatch();
+    node.storeBlock();
     node.start(List.of());
     stall(2, 3, 4, 5, 6);
   }
@@ -62,13 +62,13 @@ class ForcedRecoveryTest {
 
   @Test
   void statesTheWeightsAndTheHighestTolerance() {
-    node.storeBatch();
+    node.storeBlock();
     node.start(List.of());
     stall(2, 3, 4, 5);
     assertEquals(
         new RecoveryStatus(
             "The node has no usable signing journal, and waits for other nodes with a weight of 67"
-                + " to commit its rejoin record. Nodes with 63 vote, 36 have no journal, and 1 have"
+                + " to commit its fence. Nodes with 63 vote, 36 have no journal, and 1 have"
                 + " not answered. Too many journals are lost for that; see 'cirrane recover'.",
             false,
             false,
@@ -98,7 +98,7 @@ class ForcedRecoveryTest {
 
   @Test
   void suggestsNoFirstStartOnALedgerWithBlocks() {
-    node.storeBatch();
+    node.storeBlock();
     node.start(List.of()).runRounds(1);
     IntStream.of(ALL_NODES).forEach(index -> node.answer(index, false, -1));
     node.runRounds(STALL_ROUND_COUNT);
@@ -151,7 +151,7 @@ class ForcedRecoveryTest {
     node.nullifyWindow();
     assertDescription("waits for a commit quorum");
 
-    node.commitLastRejoin();
+    node.commitLastFence();
     assertFalse(node.getStatus().isForced());
     node.nullifyWindow();
     assertTrue(node.recovery.isComplete());

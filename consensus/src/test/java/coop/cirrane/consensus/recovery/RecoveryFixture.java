@@ -18,6 +18,7 @@ import coop.cirrane.consensus.host.StepDelays;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.BlockTree;
+import coop.cirrane.consensus.safety.Boundaries;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.Signer;
@@ -25,29 +26,25 @@ import coop.cirrane.consensus.signing.SigningHistory;
 import coop.cirrane.consensus.signing.SigningJournal;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.signing.SigningResult;
-import coop.cirrane.core.ballot.BallotSet;
-import coop.cirrane.core.ballot.Sheet;
+import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.BlockHeader;
-import coop.cirrane.core.block.Rejoin;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.Epoch;
-import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.range.Fence;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.Statement;
-import coop.cirrane.ledger.Batch;
-import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
+import coop.cirrane.ledger.engine.EngineBuilder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Random;
@@ -70,11 +67,11 @@ final class RecoveryFixture implements Host, ReplicaListener, SigningJournal {
 
   record Sent(List<Integer> nodeIndexes, Message message) {}
 
-  record Submitted(Rejoin rejoin, boolean isRepeated) {}
+  record Submitted(Fence fence, boolean isRepeated) {}
 
   final TestNetwork network;
   final TestChain chain;
-  final List<Fence> fences = new ArrayList<>();
+
   final List<Sent> sentMessages = new ArrayList<>();
   final List<Submitted> submissions = new ArrayList<>();
   final List<String> events = new ArrayList<>();
@@ -97,7 +94,7 @@ final class RecoveryFixture implements Host, ReplicaListener, SigningJournal {
   private long nowMs;
 
   RecoveryFixture() {
-    this(TestNetwork.createModelled(WEIGHTS));
+    this(RulesVersion.LATEST);
   }
 
   RecoveryFixture(int rulesVersion) {
@@ -126,7 +123,7 @@ final class RecoveryFixture implements Host, ReplicaListener, SigningJournal {
             ReplicaConfig.DEFAULT,
             network.scheme(),
             chain.ledger(),
-            (_, cast, _) -> cast,
+            (page, _, _) -> ChoiceVector.createBlank(page.layout().size()),
             this,
             this);
     fence = new OwnFence(replica);
@@ -152,13 +149,8 @@ final class RecoveryFixture implements Host, ReplicaListener, SigningJournal {
         context,
         certificates,
         new BlockTree(chain.ledger(), certificates, (_, _) -> {}),
-        this::submitRejoin,
-        (submitted, _) -> fences.add(submitted),
+        (submitted, isRepeated) -> submissions.add(new Submitted(submitted, isRepeated)),
         () -> disableCount++);
-  }
-
-  void submitRejoin(Rejoin rejoin, boolean isRepeated) {
-    submissions.add(new Submitted(rejoin, isRepeated));
   }
 
   void advanceTime(long intervalMs) {
@@ -166,9 +158,12 @@ final class RecoveryFixture implements Host, ReplicaListener, SigningJournal {
     chain.advanceTime(intervalMs);
   }
 
+  /** The first fence takes two calls, since it needs the signer's status. */
   void tick() {
-    recovery.tick().ifPresent(firstViews::add);
-    runCallbacks();
+    for (int count = 0; count < 2; count++) {
+      recovery.tick().ifPresent(firstViews::add);
+      runCallbacks();
+    }
   }
 
   void runCallbacks() {
@@ -206,25 +201,18 @@ final class RecoveryFixture implements Host, ReplicaListener, SigningJournal {
   boolean answer(int nodeIndex, boolean isReady, long highestWindow) {
     return recovery.onReply(
         nodeIndex,
-        new Message.RecoveryReply(
-            0, getNonce(), isReady, highestWindow, List.of(), List.of(), List.of()));
+        new Message.RecoveryReply(0, getNonce(), isReady, highestWindow, List.of(), List.of()));
   }
 
   @CanIgnoreReturnValue
-  boolean expose(
-      int nodeIndex, List<Certificate> held, List<SignedClaim> claims, List<BallotSet> sets) {
+  boolean expose(int nodeIndex, List<Certificate> held, List<SignedClaim> claims) {
     return recovery.onReply(
-        nodeIndex, new Message.RecoveryReply(0, getNonce(), true, 0, held, claims, sets));
+        nodeIndex, new Message.RecoveryReply(0, getNonce(), true, 0, held, claims));
   }
 
   @CanIgnoreReturnValue
   boolean expose(int nodeIndex, SignedClaim claim) {
-    return expose(nodeIndex, List.of(), List.of(claim), List.of());
-  }
-
-  @CanIgnoreReturnValue
-  boolean expose(int nodeIndex, BallotSet... sets) {
-    return expose(nodeIndex, List.of(), List.of(), List.of(sets));
+    return expose(nodeIndex, List.of(), List.of(claim));
   }
 
   long getNonce() {
@@ -256,18 +244,22 @@ final class RecoveryFixture implements Host, ReplicaListener, SigningJournal {
     recovery.onWindowChanged().ifPresent(firstViews::add);
   }
 
-  ExecutedBlock buildBlock(int leaderIndex, Consumer<BlockBuilder> addInputs) {
-    BlockBuilder builder =
-        chain
-            .ledger()
-            .startBlock(
-                chain.getState(), certificates.getCurrentView(), leaderIndex, chain.getTimeMs());
+  ExecutedBlock buildBlock(int leaderIndex, Consumer<EngineBuilder> addInputs) {
+    EngineBuilder builder =
+        (EngineBuilder)
+            chain
+                .ledger()
+                .startBlock(
+                    chain.getState(),
+                    certificates.getCurrentView(),
+                    leaderIndex,
+                    chain.getTimeMs());
     addInputs.accept(builder);
     return builder.build();
   }
 
   @CanIgnoreReturnValue
-  ExecutedBlock commitBlock(Consumer<BlockBuilder> addInputs) {
+  ExecutedBlock commitBlock(Consumer<EngineBuilder> addInputs) {
     return commitBlock(buildBlock(1, addInputs), true);
   }
 
@@ -277,87 +269,42 @@ final class RecoveryFixture implements Host, ReplicaListener, SigningJournal {
     BlockHeader header = executed.block().header();
     fence.onCommitted(executed, hasHead);
     recovery.onCommitted(
-        executed,
+        executed.block(),
         hasHead ? Optional.of(network.signHead(executed.epoch(), header)) : Optional.empty());
     if (header.closesEpoch()) {
       startEpoch();
     } else {
       certificates.onCommitted(header.view());
     }
+    runCallbacks();
     return executed;
   }
 
-  void commitLastRejoin() {
-    commitBlock(builder -> assertTrue(builder.addRejoin(submissions.getLast().rejoin())));
+  @CanIgnoreReturnValue
+  ExecutedBlock commitFence(Fence committed, boolean hasHead) {
+    return commitBlock(
+        buildBlock(1, builder -> assertTrue(builder.executor().addFence(committed))), hasHead);
   }
 
-  /** Commits another node's request for an epoch, and the boundary. */
+  void commitLastFence() {
+    commitFence(submissions.getLast().fence(), true);
+  }
+
+  /** Commits a weight change of node 6, from 1 to 2 or back, and the boundary. */
   void closeEpoch() {
     long epochNumber = chain.getState().epoch().number();
-    openBatch(); // Only an open proposal justifies a request.
-    commitBlock(
-        builder -> assertTrue(builder.addRejoin(signRejoin(1, Rejoin.EPOCH_REQUEST_NONCE))));
-    if (chain.getState().epoch().number() == epochNumber) {
-      commitBlock(_ -> {});
-    }
+    Boundaries.passWeightChange(chain, 3 - context.getWeight(6), 1, this::commitBlock);
+    commitBlock(_ -> {});
     assertEquals(epochNumber + 1, context.getEpochNumber());
   }
 
-  Rejoin signRejoin(int nodeIndex, Digest nonce) {
-    return new Rejoin(
-        nodeIndex,
-        nonce,
-        network
-            .getEd25519Signer(TestNetwork.getNodeId(nodeIndex))
-            .sign(Rejoin.toSignedBytes(chain.getState().epoch().id(), nonce)));
-  }
-
-  /** Returns a block's inputs that open a batch of two proposals. */
-  Consumer<BlockBuilder> createOpening() {
-    return builder -> {
-      for (int count = 0; count < 2; count++) {
-        assertTrue(
-            builder.addProposal(
-                network.createProposal(
-                    ProposalType.DISPATCH_RULE,
-                    "key" + random.nextLong(),
-                    "1",
-                    chain.getTimeMs() + 600_000)));
-      }
-    };
-  }
-
-  Batch openBatch() {
-    return commitBlock(createOpening()).openedBatch().orElseThrow();
-  }
-
-  /** Opens a batch before the node starts. */
-  Batch storeBatch() {
+  /** Commits a block before the node starts. */
+  void storeBlock() {
     chain.setLeader(1);
-    return chain.commitBlock(createOpening()).openedBatch().orElseThrow();
-  }
-
-  BallotSet signSet(int nodeIndex, Batch batch, String choices) {
-    return chain.signSet(nodeIndex, Map.of(batch.openingHash(), choices));
-  }
-
-  static JournalRecord createSheetRecord(Batch batch, String choices) {
-    return new JournalRecord.SignedSheet(
-        batch.getOpeningView(0), new Sheet(batch.openingHash(), TestNetwork.parseChoices(choices)));
+    chain.commitEmptyBlock();
   }
 
   /** Signs as this process does. */
-  void signBallots(Batch batch, String choices) {
-    sign(
-        new SigningRequest.SignBallots(
-            context.epoch.id(),
-            List.of(
-                new SigningRequest.BatchChoices(
-                    batch.openingHeader(), TestNetwork.parseChoices(choices))),
-            false),
-        _ -> {});
-  }
-
   void signStatement(Statement statement) {
     sign(new SigningRequest.SignVote(context.epoch.id(), statement, Optional.empty()), _ -> {});
   }

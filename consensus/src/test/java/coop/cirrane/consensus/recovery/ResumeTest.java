@@ -3,9 +3,7 @@ package coop.cirrane.consensus.recovery;
 import static coop.cirrane.consensus.recovery.RecoveryFixture.ALL_NODES;
 import static coop.cirrane.consensus.recovery.RecoveryFixture.SMALL_QUORUM;
 import static coop.cirrane.consensus.recovery.RecoveryFixture.STALL_ROUND_COUNT;
-import static coop.cirrane.consensus.recovery.RecoveryFixture.createSheetRecord;
 import static coop.cirrane.consensus.signing.JournalRecord.NEW_JOURNAL;
-import static coop.cirrane.ledger.TestNetwork.parseChoices;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -17,7 +15,6 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
-import coop.cirrane.ledger.Batch;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -141,7 +138,7 @@ class ResumeTest {
   void ignoresAnAnswerToAnotherQuery() {
     node.start(NEW_JOURNAL).runRounds(1);
     Message.RecoveryReply reply =
-        new Message.RecoveryReply(0, node.getNonce() + 1, true, 0, List.of(), List.of(), List.of());
+        new Message.RecoveryReply(0, node.getNonce() + 1, true, 0, List.of(), List.of());
     assertFalse(node.recovery.onReply(1, reply));
     assertEquals(100, node.getStatus().silentWeight());
     assertTrue(node.answer(1, true, 0));
@@ -172,7 +169,7 @@ class ResumeTest {
     node.nullifyWindow();
     node.nullifyWindow();
     assertEquals(List.of(silentNodes), listQueriedNodes(10));
-    node.commitLastRejoin();
+    node.commitLastFence();
     node.nullifyWindow();
     assertEquals(List.of(silentNodes), listQueriedNodes(10));
     node.nullifyWindow();
@@ -213,10 +210,10 @@ class ResumeTest {
 
   @Test
   void anObserverNeverRecovers() {
-    Batch batch = node.storeBatch();
-    node.start("observer", List.of(NEW_JOURNAL.getFirst(), createSheetRecord(batch, "y-")));
+
+    node.start("observer", NEW_JOURNAL);
     node.runRounds(20);
-    Batch newBatch = node.openBatch();
+    node.commitBlock(_ -> {});
     node.signStatement(Statement.createNullify(0));
     node.nullifyWindow();
     node.recovery.checkCertificate(node.createCertificate(Statement.createNullify(1), ALL_NODES));
@@ -227,11 +224,7 @@ class ResumeTest {
     assertEquals(Optional.of("this node is not recovering"), node.recovery.force(0));
     assertEquals(Optional.of("this node is not recovering"), node.recovery.allowFirstStart());
     assertFalse(
-        node.recovery.onReply(
-            1, new Message.RecoveryReply(0, 1, true, 0, List.of(), List.of(), List.of())));
-    assertFalse(node.recovery.isAwaitingSheets(batch));
-    assertEquals(parseChoices("y-"), node.recovery.getSignedChoices(batch));
-    assertEquals(parseChoices("--"), node.recovery.getSignedChoices(newBatch));
+        node.recovery.onReply(1, new Message.RecoveryReply(0, 1, true, 0, List.of(), List.of())));
   }
 
   @Test
@@ -257,7 +250,7 @@ class ResumeTest {
   void aFirstStartIsRefusedWithAJournalOrABlock() {
     assertTrue(
         node.start(NEW_JOURNAL).recovery.allowFirstStart().orElseThrow().contains("journal"));
-    node.storeBatch();
+    node.storeBlock();
     assertTrue(node.start(List.of()).recovery.allowFirstStart().orElseThrow().contains("not new"));
   }
 

@@ -1,50 +1,51 @@
 package coop.cirrane.consensus.safety;
 
-import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.core.range.Anchor;
+import coop.cirrane.core.range.RangeChoices;
+import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.ExecutedBlock;
-import coop.cirrane.ledger.LedgerLimits;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
+import coop.cirrane.ledger.engine.EngineBuilder;
+import coop.cirrane.ledger.engine.EngineChain;
+import coop.cirrane.ledger.engine.EngineState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A faulty leader proposes small valid blocks that expire much of a backlog. */
+/** The valid blocks that a node executes only once they are certified. */
 class ExecutionLimitsTest {
-  private final TestChain chain = new TestChain(TestNetwork.createModelled(10, 10, 10, 10));
 
   @ParameterizedTest(name = "isChildNotarized={0}")
   @ValueSource(booleans = {false, true})
-  void aBlockBeyondTheExpiryLimitIsExecutedOnlyOnceItIsCertified(boolean isChildNotarized) {
-    List<Withdrawal> withdrawals = chain.openWithdrawableBatches(65);
-    chain.advanceTime(120_000);
+  void inputsOfAnEarlierRulesVersionWaitForACertificate(boolean isChildNotarized) {
+    TestChain chain =
+        new TestChain(
+            TestNetwork.createModelled(10, 10, 10, 10).withRulesVersion(RulesVersion.THIRD));
     SafetyFixture fixture = new SafetyFixture(chain);
     long view = fixture.certificates.getCurrentView();
+    SignedProposal proposal = chain.createProposal(ProposalType.DISPATCH_RULE, "key", "1");
     ExecutedBlock block =
         fixture.buildBlock(
-            chain.getState(),
-            view,
-            builder -> {
-              TestChain.liftLeaderLimits(builder);
-              withdrawals.forEach(withdrawal -> assertTrue(builder.addWithdrawal(withdrawal)));
-            });
+            chain.getState(), view, builder -> assertTrue(builder.addProposal(proposal)));
+    assertNotNull(fixture.addBlock(fixture.buildBlock(view)).getExecuted());
     PendingBlock pending = fixture.addBlock(block);
     PendingBlock child = fixture.addBlock(fixture.buildBlock(block, view + 1));
     assertNull(pending.getExecuted());
-    assertTrue(pending.exceedsExpiryLimit());
 
     fixture.addNotarization(isChildNotarized ? child.block() : pending.block());
     fixture.executeBlocks();
@@ -53,55 +54,71 @@ class ExecutionLimitsTest {
     assertEquals(List.of(), fixture.invalidBlockCauses);
   }
 
-  /** The ballots of each block expire 16 batches, which count as 16 MiB. */
   @Test
-  void blocksAheadOfTheCurrentViewWaitWhileTheTreeHoldsManyDecisions() {
-    List<Digest> hashes = Stream.generate(this::openLargeBatch).limit(64).toList();
-    chain.advanceTime(120_000);
+  void blocksAheadOfTheCurrentViewWaitWhileTheTreeRetains32MiB() {
+    TestChain chain =
+        new TestChain(
+            TestNetwork.createModelled(10, 10, 10, 10).withRulesVersion(RulesVersion.LATEST));
+    chain.commitBlock(
+        builder ->
+            IntStream.range(0, 4)
+                .forEach(
+                    index ->
+                        assertTrue(
+                            ((EngineBuilder) builder)
+                                .executor()
+                                .addFence(Boundaries.signNextFence(chain, index)))));
+    List<Consumer<BlockBuilder>> approvals =
+        Stream.generate(() -> openLargePage(chain)).limit(40).toList();
     SafetyFixture fixture = new SafetyFixture(chain);
-    List<PendingBlock> blocks = new ArrayList<>();
+    List<ExecutedBlock> built = new ArrayList<>();
     LedgerState parent = chain.getState();
-    for (int index = 0; index < 4; index++) {
-      List<Digest> voted = hashes.subList(16 * index, 16 * index + 16);
-      ExecutedBlock block =
-          fixture.buildBlock(
-              parent,
-              parent.view() + 1,
-              builder ->
-                  voted.forEach(
-                      hash ->
-                          assertTrue(
-                              builder.addBallots(hash, chain.signSheet(hash, "y".repeat(64), 0)))));
-      blocks.add(fixture.addBlock(block));
-      parent = block.state();
+    for (long byteCount = 0; byteCount < 32 << 20; ) {
+
+      built.add(fixture.buildBlock(parent, parent.view() + 1, approvals.get(built.size())));
+      byteCount += BlockTree.countRetainedBytes(built.getLast());
+      parent = built.getLast().state();
     }
-    assertEquals(2, countExecuted(blocks));
-    assertTrue(blocks.stream().noneMatch(PendingBlock::exceedsExpiryLimit));
+    int fittingCount = built.size();
+    ExecutedBlock lastFitting = built.getLast();
+    for (int count = 0; count < 2; count++) {
+      built.add(fixture.buildBlock(built.getLast(), built.getLast().block().view() + 1));
+    }
+    List<PendingBlock> blocks = built.stream().map(fixture::addBlock).toList();
+    assertEquals(fittingCount, countExecuted(blocks));
     assertNotNull(fixture.addBlock(fixture.buildBlock(blocks.getFirst().view())).getExecuted());
 
-    fixture.addNotarization(blocks.get(1).block());
+    fixture.addNotarization(lastFitting.block());
     fixture.executeBlocks();
-    assertEquals(3, countExecuted(blocks));
+    assertEquals(fittingCount + 1, countExecuted(blocks));
 
-    PendingBlock rival =
-        fixture.addBlock(fixture.buildBlock(requireNonNull(blocks.get(1).getExecuted()), 128));
-    assertNull(rival.getExecuted());
-    fixture.addNotarization(rival.block());
+    PendingBlock conflicting = fixture.addBlock(fixture.buildBlock(lastFitting, 128));
+    assertNull(conflicting.getExecuted());
+    fixture.addNotarization(conflicting.block());
     fixture.executeBlocks();
-    assertNotNull(rival.getExecuted());
-    assertEquals(3, countExecuted(blocks));
+    assertNotNull(conflicting.getExecuted());
+    assertEquals(fittingCount + 1, countExecuted(blocks));
   }
 
-  private Digest openLargeBatch() {
-    int minByteCount =
-        512
-            + LedgerLimits.getByteCount(
-                chain.createProposal(ProposalType.DISPATCH_RULE, "key", "1"));
-    String value = "1".repeat(1 + (16 << 10) - minByteCount);
-    return chain.openBatch(
-        Stream.generate(() -> chain.createProposal(ProposalType.DISPATCH_RULE, "key", value))
-            .limit(64)
-            .toArray(SignedProposal[]::new));
+  /** Returns the inputs that pass the page's values, of about 1 MiB. */
+  private static Consumer<BlockBuilder> openLargePage(TestChain chain) {
+    long firstNumber = ((EngineState) chain.getState()).nextNumber();
+    chain.commitBlock(
+        builder -> {
+          for (long number = firstNumber; number < firstNumber + 64; number++) {
+            assertTrue(
+                builder.addProposal(
+                    chain.createProposal(
+                        ProposalType.DISPATCH_RULE, "key" + number, "1".repeat(15 << 10))));
+          }
+        });
+    Anchor anchor = new Anchor(chain.getState().height(), chain.getState().blockHash());
+    RangeChoices choices = EngineChain.parseChoices(firstNumber, "y".repeat(64));
+    return builder ->
+        IntStream.range(0, 4)
+            .forEach(
+                index ->
+                    Boundaries.addRecord(chain, (EngineBuilder) builder, anchor, choices, index));
   }
 
   private static long countExecuted(List<PendingBlock> blocks) {

@@ -116,14 +116,15 @@ class PartialExecutionTest {
       }
       expectedSum += expected;
       PendingBlock pending = fixture.addBlock(block);
-      assertEquals(expected, pending.decisionByteCount);
+      assertEquals(expected, pending.retainedByteCount);
       assertEquals(expectedSum, tree.countRetainedBytes(pending.hash()));
     }
   }
 
   @Test
-  void aBlockOfAnEarlierVersionHasOnlyTheBoundOnItsDecisions() {
-    SafetyFixture earlier = new SafetyFixture();
+  void aBlockOfAnEarlierVersionRetainsNothing() {
+    SafetyFixture earlier =
+        new SafetyFixture(new TestChain(fixture.network.withRulesVersion(RulesVersion.THIRD)));
 
     assertEquals(
         0, earlier.tree.countRetainedBytes(earlier.addBlock(earlier.buildBlock(0)).hash()));

@@ -12,6 +12,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
@@ -21,6 +22,8 @@ import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
+import coop.cirrane.ledger.engine.EngineBuilder;
+import coop.cirrane.ledger.engine.EngineState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -39,7 +42,9 @@ public final class SafetyFixture {
   private long timeMs;
 
   public SafetyFixture() {
-    this(new TestChain(TestNetwork.createModelled(10, 10, 10, 10)));
+    this(
+        new TestChain(
+            TestNetwork.createModelled(10, 10, 10, 10).withRulesVersion(RulesVersion.LATEST)));
   }
 
   public SafetyFixture(TestChain chain) {
@@ -69,8 +74,16 @@ public final class SafetyFixture {
 
   /** Commits a weight change, and returns the boundary block that must follow it. */
   public ExecutedBlock buildBoundaryBlock() {
-    chain.approveProposals(
-        chain.createProposal(ProposalType.WEIGHT_CHANGE, TestNetwork.getNodeId(1), "11"));
+    if (chain.getState() instanceof EngineState) {
+      Boundaries.passWeightChange(
+          chain,
+          11,
+          0,
+          addInputs -> chain.commitBlock(builder -> addInputs.accept((EngineBuilder) builder)));
+    } else {
+      chain.approveProposals(
+          chain.createProposal(ProposalType.WEIGHT_CHANGE, TestNetwork.getNodeId(1), "11"));
+    }
     certificates.onCommitted(chain.getState().view());
     return buildBlock(chain.getState().view() + 1);
   }

@@ -22,6 +22,7 @@ import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.TestChain;
+import coop.cirrane.ledger.TestNetwork;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -109,7 +110,8 @@ class VotingRulesTest {
 
   @Test
   void extendsAVersion1EpochOnlyWithTheBoundaryThatUpgradesIt() {
-    fixture = new SafetyFixture(TestChain.createVersion1(fixture.network));
+    fixture =
+        new SafetyFixture(TestChain.createVersion1(TestNetwork.createModelled(10, 10, 10, 10)));
     Block oldBlock = fixture.buildBlock(0).block();
     installVersion2();
 
@@ -121,7 +123,8 @@ class VotingRulesTest {
 
   @Test
   void notarizesTheTailOfAVersion1BoundaryThatOldSoftwareNotarized() {
-    fixture = new SafetyFixture(TestChain.createVersion1(fixture.network));
+    fixture =
+        new SafetyFixture(TestChain.createVersion1(TestNetwork.createModelled(10, 10, 10, 10)));
     Block boundary = fixture.buildBoundaryBlock().block();
     installVersion2();
     fixture.addBlock(boundary);
@@ -274,16 +277,6 @@ class VotingRulesTest {
 
     assertFalse(VotingRules.mayNullify(3, fixture.certificates, votes));
     assertTrue(VotingRules.mayNullify(4, fixture.certificates, votes));
-  }
-
-  @Test
-  void signsNoBallotForABatchOfALaterWindow() {
-    assertTrue(VotingRules.maySignBallots(31, fixture.certificates));
-    assertFalse(VotingRules.maySignBallots(32, fixture.certificates));
-
-    fixture.addNullification(0);
-    assertTrue(VotingRules.maySignBallots(0, fixture.certificates));
-    assertTrue(VotingRules.maySignBallots(32, fixture.certificates));
   }
 
   @Test

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     exhaustedQuotas}
  * @param exhaustedQuotas why quotas refuse proposals, for up to ten of them
  * @param ledgerLeadMs null unless the ledger's time is ahead of the clocks
+ * @param upgrade null from rules version 4 on
  */
 public record ClusterStatus(
     String explanation,
@@ -30,7 +31,34 @@ public record ClusterStatus(
     List<String> exhaustedQuotas,
     VersionStatus versions,
     BallotHealth ballots,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long ledgerLeadMs) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long ledgerLeadMs,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Upgrade upgrade) {
+
+  /**
+   * The consents to the upgrade to rules version 4 that the answering node holds.
+   *
+   * @param missingNodeIds the nodes without a consent, heaviest first
+   */
+  public record Upgrade(long consentingWeight, long requiredWeight, List<String> missingNodeIds) {
+    private static final int MAX_NAMED_NODE_COUNT = 10;
+
+    /** Returns a clause for operators and clients. */
+    public String describeWait() {
+      String weights =
+          "the ledger awaits its upgrade to rules version 4, which needs nodes with a weight of %s on this release and has %s"
+              .formatted(requiredWeight, consentingWeight);
+      if (missingNodeIds.isEmpty()) {
+        return weights;
+      }
+      int namedCount = Math.min(missingNodeIds.size(), MAX_NAMED_NODE_COUNT);
+      int otherCount = missingNodeIds.size() - namedCount;
+      return "%s (missing: %s%s)"
+          .formatted(
+              weights,
+              String.join(", ", missingNodeIds.subList(0, namedCount)),
+              otherCount == 0 ? "" : " and " + otherCount + " more");
+    }
+  }
 
   /** {@code missingWeight} is 0 if the reachable nodes that vote hold the required weight. */
   public record Threshold(String name, long requiredWeight, long missingWeight) {}

@@ -124,7 +124,7 @@ public final class ByzantineNode implements NodeProcess, Host, ReplicaListener {
             config.toReplicaConfig(),
             getScheme(),
             storage.getLedger(),
-            (batch, _, _) -> ChoiceVector.create(batch.size(), _ -> Choice.YES),
+            (batch, _, _) -> ChoiceVector.create(batch.layout().size(), _ -> Choice.YES),
             this,
             this);
     thread.execute(

@@ -3,7 +3,6 @@ package coop.cirrane.node.api;
 import coop.cirrane.core.api.QuotaStatus;
 import coop.cirrane.core.api.VersionStatus;
 import coop.cirrane.core.epoch.Release;
-import coop.cirrane.core.epoch.RulesVersion;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,11 +37,7 @@ record CharterStatusRoutes(NodeAccess node, ReplicaGateway gateway) {
   }
 
   /** Returns the sentences to append to a status explanation, each after a space. */
-  static String explainLimits(VersionStatus versions, List<String> exhaustedQuotas) {
-    if (versions.rulesVersion() == RulesVersion.FIRST) {
-      return " This node's epoch has rules version 1. It is upgraded once nodes with weight %s run this release; %s do."
-          .formatted(versions.commitQuorum(), versions.readiness().getFirst().readyWeight());
-    }
+  static String explainLimits(List<String> exhaustedQuotas) {
     return exhaustedQuotas.isEmpty()
         ? ""
         : " A quota refuses proposals: " + exhaustedQuotas.getFirst() + ".";

@@ -14,11 +14,19 @@ import java.util.List;
 final class NodeFaults {
   private NodeFaults() {}
 
-  /** Returns sentences, or none if the node votes on blocks. Its ballots have their own report. */
+  /** Returns sentences, or none if the node can vote. Its policy has its own report. */
   static List<String> listFaults(NodeAccess node, ReplicaGateway gateway, ReplicaStatus status) {
     List<String> faults = new ArrayList<>();
     String subject = "Node " + node.nodeId();
-    if (status.phase() != ReplicaStatus.Phase.READY) {
+    if (status.phase() == ReplicaStatus.Phase.UPGRADING) {
+      faults.add(
+          subject
+              + " casts no ballot, because "
+              + status.upgrade().orElseThrow().describeWait()
+              + ".");
+    } else if (status.phase() == ReplicaStatus.Phase.FENCING) {
+      faults.add(subject + " casts no ballot until the fence that its signer signs is final.");
+    } else if (status.phase() != ReplicaStatus.Phase.READY) {
       faults.add(subject + " is " + Json.toName(status.phase()) + " and does not vote.");
       gateway
           .call(Replica::findRecoveryStatus)

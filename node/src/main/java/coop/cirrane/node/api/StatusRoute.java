@@ -81,7 +81,7 @@ final class StatusRoute {
             ? "Nothing can commit among the nodes that this node reaches. "
                 + describeRemedy(quorum.missingWeight(), blockAbsences)
             : explainProgress(status, thresholds, absences);
-    if (status.phase() != ReplicaStatus.Phase.READY) {
+    if (!status.phase().isUpToDate()) {
       // A node outside its snapshot that reaches no quorum is probably replaying earlier epochs.
       boolean isJoining = quorum.missingWeight() > 0 && snapshot.indexOf(node.nodeId()) < 0;
       progress =
@@ -100,7 +100,7 @@ final class StatusRoute {
             + ballots.explain()
             + progress
             + describePeerFaults(absences)
-            + CharterStatusRoutes.explainLimits(versions, exhaustedQuotas),
+            + CharterStatusRoutes.explainLimits(exhaustedQuotas),
         node.nodeId(),
         Json.toName(status.phase()),
         epoch.number(),
@@ -115,7 +115,8 @@ final class StatusRoute {
         exhaustedQuotas,
         versions,
         ballots,
-        present.findLedgerLeadMs());
+        present.findLedgerLeadMs(),
+        status.upgrade().orElse(null));
   }
 
   /** Returns the nodes that give no ballots, heaviest first. */
@@ -132,7 +133,7 @@ final class StatusRoute {
           info.nodeId().equals(node.nodeId())
               ? ownFault
               : node.peerHealth().findFault(info.nodeId()).orElse(VoterFault.NONE);
-      // Only a ready node answers, and its answer is newer than its report.
+      // Only a recovered node answers, and its answer is newer than its report.
       if (!hasAnswered || (fault != VoterFault.NONE && fault != VoterFault.NOT_READY)) {
         absences.add(new Absence(info, hasAnswered, fault));
       }
@@ -181,6 +182,9 @@ final class StatusRoute {
   private String explainProgress(
       ReplicaStatus status, List<ClusterStatus.Threshold> thresholds, List<Absence> absences)
       throws InterruptedException {
+    if (status.upgrade().isPresent()) {
+      return "The reachable nodes form a commit quorum, but no proposal opens before the upgrade.";
+    }
     if (isStalled(status)) {
       return "Proposals wait here and no block commits, although enough weight answers. Some of those nodes do not vote;"
           + " /v1/ready or /v1/status of each names the cause, such as its clock, its signer or its disk.";

@@ -6,7 +6,7 @@ import coop.cirrane.core.api.BallotHealth;
 /** Why a node that answers does not vote. The ordinal is the tag on the wire. */
 public enum VoterFault {
   NONE("it votes"),
-  NOT_READY("it is recovering or halted"),
+  NOT_READY("it is recovering, halted or without a final fence"),
   CLOCK_WRONG("its clock is wrong"),
   SIGNER_UNREACHABLE("its signer is unreachable"),
   POLICY_INVALID("its policy file is invalid"),
@@ -27,8 +27,7 @@ public enum VoterFault {
     if (status.findClockFault().isPresent()) {
       return CLOCK_WRONG;
     }
-    if (status.phase() != ReplicaStatus.Phase.READY
-        && status.phase() != ReplicaStatus.Phase.CATCHING_UP) {
+    if (!status.phase().isVoting() || status.phase() == ReplicaStatus.Phase.FENCING) {
       return NOT_READY;
     }
     if (ballots.policyInvalid()) {

@@ -1,14 +1,13 @@
 package coop.cirrane.node.policy;
 
 import com.google.common.annotations.VisibleForTesting;
-import coop.cirrane.consensus.host.BallotPolicy;
+import coop.cirrane.consensus.host.PagePolicy;
 import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
-import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.engine.EngineState;
@@ -33,7 +32,7 @@ import java.util.Optional;
  * Casts a node's ballots from its rules, its webhook and its operator. On the replica thread it
  * evaluates the rules on a new page, and passes blank positions and outcomes to the policy thread.
  */
-public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCloseable {
+public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoCloseable {
   private static final long TIMER_INTERVAL_MS = 500;
 
   /** Releases up to 0.3.0 listed in it the decided proposals that awaited the webhook. */
@@ -97,11 +96,6 @@ public final class PolicyEngine implements BallotPolicy, ReplicaListener, AutoCl
   /** Starts reloading and retrying. */
   public void start() {
     thread.schedule(this::processTimers, TIMER_INTERVAL_MS);
-  }
-
-  @Override
-  public ChoiceVector decide(Batch batch, ChoiceVector castChoices, LedgerState state) {
-    return castChoices;
   }
 
   @Override

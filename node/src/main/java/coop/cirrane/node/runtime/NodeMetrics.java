@@ -6,6 +6,7 @@ import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.consensus.host.NodeIdentity;
 import coop.cirrane.consensus.host.ReplicaListener;
+import coop.cirrane.core.api.ClusterStatus;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
@@ -30,6 +31,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -119,6 +121,14 @@ public final class NodeMetrics implements ReplicaListener, AutoCloseable {
     addGauge(
         "node.weight", "This node's weight, or 0 if the epoch lacks its keys", () -> nodeWeight);
     addGauge(
+        "upgrade.consenting.weight",
+        "The weight that consents to the upgrade to rules version 4, or 0 after it",
+        () -> readUpgrade(ClusterStatus.Upgrade::consentingWeight));
+    addGauge(
+        "upgrade.required.weight",
+        "The weight that the upgrade to rules version 4 needs, or 0 after it",
+        () -> readUpgrade(ClusterStatus.Upgrade::requiredWeight));
+    addGauge(
         "clock.offset.seconds",
         "How far this node's clock is ahead of its peers' clocks",
         () -> readStatus(ReplicaStatus::clockOffsetMs) / 1e3);
@@ -140,6 +150,10 @@ public final class NodeMetrics implements ReplicaListener, AutoCloseable {
 
   private void addGauge(String name, String description, Supplier<Number> getValue) {
     Gauge.builder("cirrane." + name, getValue).description(description).register(registry);
+  }
+
+  private double readUpgrade(Function<ClusterStatus.Upgrade, Long> getWeight) {
+    return readStatus(current -> current.upgrade().map(getWeight).orElse(0L));
   }
 
   private double readStatus(ToDoubleFunction<ReplicaStatus> getValue) {

@@ -5,20 +5,19 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.api.ClusterStatus;
 import coop.cirrane.core.api.QuotaStatus;
 import coop.cirrane.core.api.VersionStatus;
-import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.Release;
 import coop.cirrane.core.epoch.UnsupportedRulesException;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.ledger.OpenPosition;
 import coop.cirrane.ledger.TestNetwork;
+import coop.cirrane.ledger.engine.EngineChain;
+import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.node.CirraneNode;
 import coop.cirrane.node.TestSupport;
 import java.io.IOException;
@@ -26,7 +25,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -64,19 +63,12 @@ class CharterStatusTest {
           var isOpen = new CompletableFuture<Boolean>();
           node.runOnReplica(
               replica -> {
-                Optional<OpenPosition> position =
-                    node.getLedger().getFinalizedState().findOpenPosition(proposal.id());
-                position.ifPresent(
-                    open ->
-                        replica.castBallots(
-                            List.of(
-                                new DeferredChoice(
-                                    proposal.id(),
-                                    open.openingHash(),
-                                    open.position(),
-                                    proposal.proposal().deadlineMs(),
-                                    Choice.YES))));
-                isOpen.complete(position.isPresent());
+                OptionalLong number =
+                    ((EngineState) node.getLedger().getFinalizedState())
+                        .findOpenNumber(proposal.id());
+                isOpen.complete(
+                    number.isPresent()
+                        && replica.castChoices(EngineChain.parseChoices(number.getAsLong(), "y")));
               });
           // The other nodes' ballots may have passed it, which stops this node.
           return node.getTermination().isDone()

@@ -5,13 +5,6 @@ import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.BlockProposal;
 import coop.cirrane.consensus.protocol.Message.Vote;
 import coop.cirrane.consensus.protocol.Schedule;
-import coop.cirrane.consensus.protocol.SharedSet;
-import coop.cirrane.core.ballot.BallotLeaf;
-import coop.cirrane.core.ballot.BallotSet;
-import coop.cirrane.core.ballot.Choice;
-import coop.cirrane.core.ballot.ChoiceVector;
-import coop.cirrane.core.ballot.Sheet;
-import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.HeaderExtension;
@@ -27,17 +20,12 @@ import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.crypto.BlsSignature;
-import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.engine.EngineState;
-import coop.cirrane.simulation.cluster.Keys;
 import coop.cirrane.simulation.cluster.NodeProcess;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** What a faulty process can do with its keys, bypassing its signer. */
@@ -193,77 +181,11 @@ public record Adversary(NodeProcess process) {
         process.getKeys().bls().sign(statement.toSignedBytes(epochId)));
   }
 
-  /** Returns a set with one leaf and its share. The sheet must hold a ballot. */
-  public Message.Ballots signSheet(EpochId epochId, Sheet sheet) {
-    return new Message.Ballots(
-        getEpoch().number(),
-        false,
-        List.of(signSheets(epochId, Math.max(0, getIndex()), process.getKeys(), List.of(sheet))));
-  }
-
-  /** Returns a set with one leaf per sheet, and with their shares if it can hold that many. */
-  public static SharedSet signSheets(
-      EpochId epochId, int signerIndex, Keys keys, List<Sheet> sheets) {
-    List<Sheet> sorted = sheets.stream().sorted(Comparator.comparing(Sheet::openingHash)).toList();
-    List<BallotLeaf> leaves =
-        sorted.stream()
-            .map(sheet -> new BallotLeaf(sheet.openingHash(), SparseChoices.of(sheet.choices())))
-            .toList();
-    return new SharedSet(
-        new BallotSet(
-            signerIndex, leaves, keys.ed25519().sign(BallotSet.toSignedBytes(epochId, leaves))),
-        sorted.size() > SharedSet.MAX_SHARE_COUNT
-            ? List.of()
-            : sorted.stream().map(sheet -> keys.bls().sign(sheet.toSignedBytes(epochId))).toList());
-  }
-
-  /** Returns the same leaves and shares under an invalid Ed25519 signature. */
-  public SharedSet invalidateSetSignature(SharedSet shared) {
-    BallotSet set = shared.set();
-    return new SharedSet(
-        new BallotSet(
-            set.signerIndex(), set.leaves(), process.getKeys().ed25519().sign(new byte[1])),
-        shared.shares());
-  }
-
-  /** Returns the leaves of this node's own sets in {@code message}, as sheets. */
-  public List<Sheet> listOwnSheets(Message message) {
-    List<Sheet> sheets = new ArrayList<>();
-    if (message instanceof Message.Ballots ballots) {
-      LedgerState state = process.getLedger().getFinalizedState();
-      for (SharedSet shared : ballots.sets()) {
-        for (BallotLeaf leaf : shared.set().leaves()) {
-          int size = state.findBatch(leaf.openingHash()).map(Batch::size).orElse(0);
-          if (shared.set().signerIndex() == getIndex()) {
-            sheets.add(leaf.toSheet(Math.max(size, leaf.choices().getEndPosition())));
-          }
-        }
-      }
-    }
-    return sheets;
-  }
-
   /** Returns whether {@code message} holds a record of this node. */
   public boolean hasOwnBallots(Message message) {
     return RecordForger.find(this)
         .filter(forger -> !forger.listOwnRecords(message).isEmpty())
         .isPresent();
-  }
-
-  /** Returns a sheet that contradicts every ballot of {@code sheet}. */
-  public static Sheet createOpposite(Sheet sheet) {
-    ChoiceVector choices = sheet.choices();
-    return new Sheet(
-        sheet.openingHash(),
-        ChoiceVector.create(
-            choices.size(), index -> choices.get(index) == Choice.NO ? Choice.YES : Choice.NO));
-  }
-
-  /** Returns {@code ballots} with each set replaced. */
-  public static Message.Ballots replaceSets(
-      Message.Ballots ballots, UnaryOperator<SharedSet> replace) {
-    return new Message.Ballots(
-        ballots.epoch(), ballots.isForRelay(), ballots.sets().stream().map(replace).toList());
   }
 
   public BlockProposal signBlock(Block block, List<Certificate> certificates) {

@@ -2,7 +2,6 @@ package coop.cirrane.simulation.byzantine;
 
 import com.google.common.collect.Iterables;
 import coop.cirrane.consensus.protocol.Message;
-import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
@@ -25,11 +24,5 @@ public final class BallotEquivocator implements Behavior {
                     forger.createMessage(forger.signOpposite(record)));
               }
             });
-    for (Sheet sheet : Iterables.limit(adversary.listOwnSheets(message), 4)) {
-      Sheet opposite = Adversary.createOpposite(sheet);
-      process.transmit(
-          adversary.drawBoolean() ? peerIds : adversary.drawSubset(adversary.getPeerIds()),
-          adversary.signSheet(adversary.getEpoch().id(), opposite));
-    }
   }
 }

@@ -4,10 +4,6 @@ import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.ballot.Choice;
-import coop.cirrane.core.ballot.ChoiceVector;
-import coop.cirrane.core.ballot.Sheet;
-import coop.cirrane.core.block.BlockBody;
-import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.page.PageView;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
@@ -24,7 +20,9 @@ public final class CovertBallotEquivocator implements Behavior {
   public void onStart(NodeProcess process) {
     Adversary adversary = new Adversary(process);
     boolean usesShares = adversary.drawBoolean();
-    adversary.repeat(INTERVAL_MS, () -> sendNextSheet(adversary, usesShares));
+    adversary.repeat(
+        INTERVAL_MS,
+        () -> RecordForger.find(adversary).ifPresent(forger -> sendNextRecord(forger, usesShares)));
   }
 
   private static void sendNextRecord(RecordForger forger, boolean usesShares) {
@@ -47,35 +45,6 @@ public final class CovertBallotEquivocator implements Behavior {
                     ? forger.createMessage(RecordForger.invalidateSignature(adversary, signed))
                     : new Message.InputEscalation(
                         adversary.getEpoch().number(), Inputs.ofRecord(signed.record())));
-        return;
-      }
-    }
-  }
-
-  private static void sendNextSheet(Adversary adversary, boolean usesShares) {
-    RecordForger.find(adversary).ifPresent(forger -> sendNextRecord(forger, usesShares));
-    int selfIndex = adversary.getIndex();
-    for (Batch batch : adversary.process().getLedger().getFinalizedState().getBatches()) {
-      if (selfIndex >= 0
-          && batch.size() > 1
-          && batch.getRecordedChoices(selfIndex).get(1) == Choice.BLANK) {
-        boolean isFirst = !batch.hasSheet(selfIndex);
-        ChoiceVector choices =
-            ChoiceVector.create(
-                batch.size(),
-                position -> !isFirst ? Choice.NO : position == 0 ? Choice.YES : Choice.BLANK);
-        Message.Ballots ballots =
-            adversary.signSheet(adversary.getEpoch().id(), new Sheet(batch.openingHash(), choices));
-        adversary
-            .process()
-            .transmit(
-                adversary.getPeerIds(),
-                usesShares
-                    ? Adversary.replaceSets(ballots, adversary::invalidateSetSignature)
-                    : new Message.Escalation(
-                        ballots.epoch(),
-                        BlockBody.ofBallotSets(
-                            List.of(ballots.sets().getFirst().set()), List.of())));
         return;
       }
     }

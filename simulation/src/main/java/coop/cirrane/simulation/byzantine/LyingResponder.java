@@ -35,8 +35,7 @@ public final class LyingResponder implements Behavior {
               adversary.drawBoolean(),
               adversary.drawInt(100) - 1,
               drawCertificate(adversary).stream().toList(),
-              claims,
-              List.of()));
+              claims));
     } else {
       Behavior.super.receive(process, peerId, message);
     }

@@ -1,10 +1,10 @@
 package coop.cirrane.simulation.byzantine;
 
+import coop.cirrane.consensus.protocol.BlockOutline;
 import coop.cirrane.consensus.protocol.BlockPart;
 import coop.cirrane.consensus.protocol.BodySegment;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.PartId;
-import coop.cirrane.consensus.protocol.SegmentedBlock;
 import coop.cirrane.consensus.protocol.StreamKey;
 import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.codec.ByteReader;
@@ -78,20 +78,20 @@ public final class PartForger implements Behavior {
         return adversary.drawDigest().toBytes();
       }
 
-      return part.id().isCompactBlock()
-          ? alterOutline(adversary, ByteReader.decode(part.payload(), SegmentedBlock::read))
+      return part.id().isOutline()
+          ? alterOutline(adversary, ByteReader.decode(part.payload(), BlockOutline::read))
           : alterSegment(adversary, ByteReader.decode(part.payload(), BodySegment::read));
     } catch (DecodingException e) {
       return part.payload(); // Another faulty node has altered it.
     }
   }
 
-  private static byte[] alterOutline(Adversary adversary, SegmentedBlock outline) {
-    return new SegmentedBlock(
+  private static byte[] alterOutline(Adversary adversary, BlockOutline outline) {
+    return new BlockOutline(
             outline.header(),
             outline.signature(),
             Math.min(outline.firstIndex() + adversary.drawInt(2), outline.endIndex() - 1),
-            Math.min(outline.endIndex() + adversary.drawInt(2), PartId.COMPACT_BLOCK_INDEX),
+            Math.min(outline.endIndex() + adversary.drawInt(2), PartId.OUTLINE_INDEX),
             adversary.drawBoolean() ? outline.lastParts() : List.of())
         .encode();
   }
@@ -105,7 +105,7 @@ public final class PartForger implements Behavior {
     return new BodySegment(
             adversary.drawInt(4) == 0 ? adversary.drawDigest() : segment.parentHash(),
             segment.timestampMs() + adversary.drawInt(3) - 1,
-            Math.min(segment.firstIndex() + adversary.drawInt(2), PartId.COMPACT_BLOCK_INDEX - 1),
+            Math.min(segment.firstIndex() + adversary.drawInt(2), PartId.OUTLINE_INDEX - 1),
             parts)
         .encode();
   }

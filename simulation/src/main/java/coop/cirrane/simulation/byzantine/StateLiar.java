@@ -23,7 +23,6 @@ public final class StateLiar implements Behavior {
                   false,
                   RecoveryReply.NO_JOURNAL,
                   List.of(),
-                  List.of(),
                   List.of());
           case BarrierReply reply ->
               new BarrierReply(reply.epoch(), reply.nonce(), Optional.empty());

@@ -60,7 +60,6 @@ public final class Twin implements Behavior {
               reply.isReady(),
               reply.highestWindow(),
               reply.certificates(),
-              List.of(),
               List.of()));
     } else if (isOwnPeer(process, peerId) || process.getRandom().nextInt(4) != 0) {
       Behavior.super.receive(process, peerId, message);

@@ -2,14 +2,12 @@ package coop.cirrane.simulation.cluster;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import coop.cirrane.consensus.host.BallotPolicy;
+import coop.cirrane.consensus.host.PagePolicy;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.range.RangeChoices;
-import coop.cirrane.ledger.Batch;
-import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.ledger.page.PageView;
 import java.util.BitSet;
@@ -20,7 +18,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /** One process's ballot policy, which follows a {@link VotePattern}. */
-final class SimulatedPolicy implements BallotPolicy {
+final class SimulatedPolicy implements PagePolicy {
 
   private record DeferredPage(long firstNumber, long openingHeight, BitSet positions) {}
 
@@ -40,11 +38,6 @@ final class SimulatedPolicy implements BallotPolicy {
     Choice choice = pattern.decide(node.getIndex(), proposal);
     cluster.getInvariants().onPolicyChoice(node, proposal, choice);
     return choice;
-  }
-
-  @Override
-  public ChoiceVector decide(Batch batch, ChoiceVector castChoices, LedgerState state) {
-    return castChoices;
   }
 
   @Override

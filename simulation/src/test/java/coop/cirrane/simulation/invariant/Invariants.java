@@ -246,7 +246,7 @@ public final class Invariants {
   public void onSent(SimulatedNode node, Message message) {
     if (message instanceof BlockProposal proposal) {
       addHeader(proposal.block().block());
-    } else if (message instanceof Message.Part sent && sent.part().id().isCompactBlock()) {
+    } else if (message instanceof Message.Part sent && sent.part().id().isOutline()) {
       chain.addCompactBlock(sent.part());
     } else if (message instanceof RecoveryQuery query && rollbacks.containsKey(node.getId())) {
       rollbacks.get(node.getId()).onQuery(query, getTimeMs());

@@ -62,8 +62,7 @@ final class OffenseObserver {
 
   /** Returns the offenses that {@code message} newly completes. */
   List<Offense> observe(SimulatedNode node, SimulatedNode sender, Message message) {
-    if (!(message instanceof Vote || message instanceof Message.Ballots)
-        || message.epoch() != node.getStatus().epoch()) {
+    if (!(message instanceof Vote) || message.epoch() != node.getStatus().epoch()) {
       return List.of();
     }
     Epoch epoch = invariants.getEpoch(message.epoch());
@@ -109,13 +108,6 @@ final class OffenseObserver {
   private Optional<SignedClaim> findClaim(
       SimulatedNode node, Epoch epoch, int signerIndex, Message message) {
     return switch (message) {
-      case Message.Ballots ballots ->
-          ballots.sets().stream()
-              .filter(shared -> shared.set().signerIndex() == signerIndex)
-              .map(shared -> SignedClaim.OfLeaf.fromSet(shared.set(), 0))
-              .filter(leaf -> invariants.isSheetOfKnownBatch(epoch, leaf.sheet()))
-              .map(SignedClaim.class::cast)
-              .findFirst();
       case Vote vote
           when vote.statement().kind() != VoteKind.PROPOSE
               && vote.statement().window() == Views.getWindow(node.getStatus().view()) ->

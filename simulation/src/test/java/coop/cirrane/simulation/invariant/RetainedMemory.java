@@ -1,6 +1,6 @@
 package coop.cirrane.simulation.invariant;
 
-import coop.cirrane.consensus.host.BallotPolicy;
+import coop.cirrane.consensus.host.PagePolicy;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.crypto.SignatureScheme;
@@ -84,7 +84,7 @@ public record RetainedMemory(long byteCount, long objectCount) {
         || object instanceof LedgerStore
         || object instanceof SignatureScheme
         || object instanceof Processor
-        || object instanceof BallotPolicy;
+        || object instanceof PagePolicy;
   }
 
   /** Returns the bytes of the contents of {@code object}. */

@@ -2,10 +2,6 @@ package coop.cirrane.simulation.scenario;
 
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.ballot.Choice;
-import coop.cirrane.core.ballot.ChoiceVector;
-import coop.cirrane.core.ballot.Sheet;
-import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.Statement;
@@ -87,16 +83,14 @@ public final class HolderCrashScenario {
   private void sendConflictingClaims() {
     SignedProposal proposal = client.submit(ProposalType.DISPATCH_RULE, LIFETIME);
     client.waitForOutcome(proposal, TIMEOUT);
-    Entry entry = cluster.getInvariants().findDecision(proposal.id()).orElseThrow();
-    Digest openingHash = ((Entry.Decision) entry.content()).openingHash();
+
     Adversary adversary = new Adversary(cluster.getNode(0).getProcess());
     long view = Views.getLastView(Views.getWindow(cluster.getNewestStatus().view()));
     List<SimulatedNode> nodes = cluster.getHonestNodes();
-    for (Choice choice : List.of(Choice.YES, Choice.NO)) {
-      Sheet sheet = new Sheet(openingHash, ChoiceVector.create(1, _ -> choice));
+    for (int count = 0; count < 2; count++) {
+
       for (Message message :
           List.of(
-              adversary.signSheet(adversary.getEpoch().id(), sheet),
               adversary.signVote(new Statement(VoteKind.NOTARIZE, view, adversary.drawDigest())))) {
         adversary
             .process()

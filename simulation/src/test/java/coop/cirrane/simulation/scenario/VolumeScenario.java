@@ -53,7 +53,6 @@ public final class VolumeScenario {
                       reply.isReady(),
                       reply.highestWindow(),
                       reply.certificates(),
-                      List.of(),
                       List.of())
                   : message);
         }

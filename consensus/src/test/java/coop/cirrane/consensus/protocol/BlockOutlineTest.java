@@ -16,7 +16,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-class SegmentedBlockTest {
+class BlockOutlineTest {
   private final Random random = new Random(1);
   private final RandomValues values = new RandomValues(random);
   private final RandomRanges ranges = new RandomRanges(random);
@@ -26,9 +26,9 @@ class SegmentedBlockTest {
   }
 
   /** The outline holds the last of {@code parts}. */
-  private SegmentedBlock createOutline(List<BodyPart> parts) {
+  private BlockOutline createOutline(List<BodyPart> parts) {
     Block block = Block.create(parts, values::nextHeader);
-    return new SegmentedBlock(
+    return new BlockOutline(
         block.header(), values.nextEd25519Signature(), 3, 5, List.of(parts.getLast()));
   }
 
@@ -39,16 +39,16 @@ class SegmentedBlockTest {
       CodecAssertions.assertRoundTrip(createSegment(parts), BodySegment::read, random);
       CodecAssertions.assertMutationsAreRejectedOrCanonical(
           createSegment(parts), BodySegment::read, random, 40);
-      CodecAssertions.assertRoundTrip(createOutline(parts), SegmentedBlock::read, random);
+      CodecAssertions.assertRoundTrip(createOutline(parts), BlockOutline::read, random);
       CodecAssertions.assertMutationsAreRejectedOrCanonical(
-          createOutline(parts), SegmentedBlock::read, random, 40);
+          createOutline(parts), BlockOutline::read, random, 40);
     }
   }
 
   @Test
   void assemblesOnlyTheBodyThatTheHeaderNames() {
     List<BodyPart> parts = Stream.generate(ranges::nextPart).limit(4).toList();
-    SegmentedBlock outline = createOutline(parts);
+    BlockOutline outline = createOutline(parts);
     List<BodySegment> segments =
         List.of(createSegment(parts.subList(0, 2)), createSegment(parts.subList(2, 3)));
 
