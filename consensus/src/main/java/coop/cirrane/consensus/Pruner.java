@@ -6,7 +6,6 @@ import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.vote.EpochView;
-import java.util.List;
 import java.util.Optional;
 
 /**
@@ -52,7 +51,7 @@ final class Pruner {
               replica.host().pruneBlocks(floor);
               // A new floor would make a journal usable that has turned out stale meanwhile.
               if (wasSigning && recovery.isComplete()) {
-                replica.host().sign(new SigningRequest.RaiseFloor(floor, List.of()), _ -> {});
+                replica.host().sign(new SigningRequest.RaiseFloor(floor), _ -> {});
               }
             });
   }

@@ -10,10 +10,7 @@ import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.consensus.safety.PendingBlock;
 import coop.cirrane.consensus.safety.RestartRules;
-import coop.cirrane.consensus.signing.JournalRecord;
-import coop.cirrane.consensus.signing.SigningHistory;
 import coop.cirrane.consensus.sync.CertificateFetcher;
-import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.simulation.byzantine.BehaviorKind;
@@ -33,7 +30,6 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.Arrays;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -100,21 +96,6 @@ public class PlantedFaultTest {
             "CONFLICTING_SIGNATURES|CHANGED_CHOICE|FORK|STALE_READ", Optional.empty(), NODE_COUNT);
     // Without the planted fault, that seed must violate nothing.
     new RandomScenario(seed).run();
-  }
-
-  @Test
-  void forgettingTheChoicesOfEarlierEpochsIsCaught() {
-    patch(
-        "consensus.signing.SigningHistory",
-        "findAllChoices",
-        replaceBody(code -> callStatic(code.aload(0).aload(1), "findLatestChoices").areturn()));
-    assertChoiceChanges("restartAfterTwoEpochs");
-  }
-
-  public static Optional<ChoiceVector> findLatestChoices(SigningHistory history, Digest openingHash)
-      throws ReflectiveOperationException {
-    return Optional.ofNullable(((Map<?, ?>) readField(history, "sheets")).get(openingHash))
-        .map(signed -> ((JournalRecord.SignedSheet) signed).sheet().choices());
   }
 
   @Test

@@ -421,7 +421,7 @@ public final class Recovery {
   }
 
   private void startJournal(EpochView floor) {
-    replica.host().sign(new SigningRequest.RaiseFloor(floor, List.of()), _ -> {});
+    replica.host().sign(new SigningRequest.RaiseFloor(floor), _ -> {});
     history = new SigningHistory(List.of(new JournalRecord.Floor(floor)));
   }
 

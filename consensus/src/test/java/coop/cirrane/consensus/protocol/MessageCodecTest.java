@@ -17,15 +17,12 @@ import coop.cirrane.consensus.protocol.Message.RecoveryReply;
 import coop.cirrane.consensus.protocol.Message.RelayAck;
 import coop.cirrane.consensus.protocol.Message.Status;
 import coop.cirrane.consensus.protocol.Message.Vote;
-import coop.cirrane.consensus.signing.DeferredChoice;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.signing.SigningRequest.MarkStale;
 import coop.cirrane.consensus.signing.SigningRequest.RaiseFloor;
-import coop.cirrane.consensus.signing.SigningRequest.SignRejoin;
 import coop.cirrane.consensus.signing.SigningRequest.SignVote;
 import coop.cirrane.core.ballot.BallotSet;
-import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.CodecAssertions;
 import coop.cirrane.core.codec.DecodingException;
@@ -70,9 +67,6 @@ class MessageCodecTest {
                     values.nextCounter(),
                     values.nextCertificate().statement(),
                     createCertificates(values).stream().findFirst()),
-                new JournalRecord.SignedSheet(createEpochView(values), values.nextSheet()),
-                new JournalRecord.LateChoice(createChoice(values), true),
-                new JournalRecord.RetainedSheet(values.nextSheet(), values.nextCounter()),
                 new JournalRecord.Stale()),
         JournalRecord::read);
   }
@@ -89,22 +83,7 @@ class MessageCodecTest {
                   epochId,
                   values.nextCertificate().statement(),
                   createCertificates(values).stream().findFirst()),
-              new SigningRequest.SignBallots(
-                  epochId,
-                  List.of(
-                      new SigningRequest.BatchChoices(
-                          values.nextHeader(values.nextDigest()), values.nextChoices(9))),
-                  true),
-              new SigningRequest.SignLateBallots(epochId, 3, List.of(createChoice(values))),
-              new SigningRequest.StoreChoices(
-                  List.of(
-                      new JournalRecord.LateChoice(createChoice(values), false),
-                      new JournalRecord.RetainedSheet(values.nextSheet(), values.nextCounter()))),
-              new SignRejoin(epochId, values.nextDigest()),
-              new RaiseFloor(
-                  createEpochView(values),
-                  values.nextList(0, 3, values::nextDigest),
-                  values.nextCounter()),
+              new RaiseFloor(createEpochView(values)),
               new SigningRequest.SignStreamKey(epochId, values.nextEd25519Key()),
               new MarkStale(),
               new SigningRequest.ForceVoting(EpochView.FIRST));
@@ -209,11 +188,6 @@ class MessageCodecTest {
 
   private static EpochView createEpochView(RandomValues values) {
     return new EpochView(values.nextCounter(), values.nextCounter());
-  }
-
-  private static DeferredChoice createChoice(RandomValues values) {
-    return new DeferredChoice(
-        values.nextDigest(), values.nextDigest(), 7, values.nextCounter(), Choice.NO);
   }
 
   private static Stream<Class<?>> streamLeafTypes(Class<?> type) {

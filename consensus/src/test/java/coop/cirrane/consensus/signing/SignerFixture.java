@@ -4,11 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import coop.cirrane.consensus.signing.SigningRequest.SignBallots;
 import coop.cirrane.consensus.signing.SigningRequest.SignVote;
-import coop.cirrane.core.ballot.Choice;
-import coop.cirrane.core.ballot.ChoiceVector;
-import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.EpochId;
 import coop.cirrane.core.epoch.NodeSet;
@@ -103,40 +99,5 @@ final class SignerFixture implements SigningJournal {
         new Statement(VoteKind.NOTARIZE, view, createDigest(blockNumber)),
         NodeSet.of(4, IntStream.range(0, 3)),
         BlsSignature.fromBytes(new byte[BlsSignature.COMPRESSED_LENGTH]));
-  }
-
-  /**
-   * Returns a request for a sheet of a batch of three; {@code choices} holds '-', 'y', 'n' or 'a'
-   * per position.
-   */
-  static SignBallots createSheet(long epoch, long view, String choices) {
-    Digest zero = Digest.ZERO;
-    BlockHeader opening =
-        new BlockHeader(
-            epoch,
-            createDigest(epoch),
-            view,
-            1,
-            view - 1,
-            zero,
-            0,
-            0,
-            zero,
-            3,
-            zero,
-            0,
-            zero,
-            zero,
-            zero,
-            zero);
-    return new SignBallots(
-        createEpochId(epoch),
-        List.of(
-            new SigningRequest.BatchChoices(
-                opening,
-                ChoiceVector.create(
-                    choices.length(),
-                    index -> Choice.values()["-yna".indexOf(choices.charAt(index))]))),
-        true);
   }
 }

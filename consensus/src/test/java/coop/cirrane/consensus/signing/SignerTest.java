@@ -1,9 +1,7 @@
 package coop.cirrane.consensus.signing;
 
-import static coop.cirrane.consensus.signing.SignerFixture.createDigest;
 import static coop.cirrane.consensus.signing.SignerFixture.createEpochId;
 import static coop.cirrane.consensus.signing.SignerFixture.createNotarization;
-import static coop.cirrane.consensus.signing.SignerFixture.createSheet;
 import static coop.cirrane.consensus.signing.SignerFixture.createVote;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -12,25 +10,18 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Lists;
+import coop.cirrane.consensus.protocol.StreamKey;
 import coop.cirrane.consensus.signing.SigningRequest.MarkStale;
 import coop.cirrane.consensus.signing.SigningRequest.RaiseFloor;
-import coop.cirrane.consensus.signing.SigningRequest.SignBallots;
-import coop.cirrane.consensus.signing.SigningRequest.SignRejoin;
 import coop.cirrane.consensus.signing.SigningRequest.SignVote;
-import coop.cirrane.core.ballot.BallotLeaf;
-import coop.cirrane.core.ballot.BallotSet;
-import coop.cirrane.core.ballot.SparseChoices;
-import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.crypto.Ed25519PublicKey;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -104,7 +95,7 @@ class SignerTest {
   }
 
   @Test
-  void forcedVotingAllowsNoBallotAndEndsWithARestart() {
+  void forcedVotingEndsWithARestart() {
     SignerFixture wiped = new SignerFixture(List.of());
     wiped.process(new SigningRequest.ForceVoting(new EpochView(0, 5)));
 
@@ -113,12 +104,11 @@ class SignerTest {
     assertFalse(wiped.isAccepted(createVote(0, VoteKind.NOTARIZE, 6, 1)));
     assertTrue(wiped.isAccepted(createVote(0, VoteKind.NOTARIZE, 64, 1)));
     assertFalse(wiped.isAccepted(createVote(0, VoteKind.NOTARIZE, 64, 2)));
-    assertFalse(wiped.isAccepted(createSheet(0, 64, "yyy")));
     wiped.restart();
     assertFalse(wiped.isAccepted(createVote(0, VoteKind.NOTARIZE, 65, 1)));
     wiped.process(new SigningRequest.ForceVoting(new EpochView(0, 5)));
     assertFalse(wiped.isAccepted(createVote(0, VoteKind.NOTARIZE, 64, 2)));
-    wiped.process(new SigningRequest.RaiseFloor(new EpochView(0, 70), List.of()));
+    wiped.process(new SigningRequest.RaiseFloor(new EpochView(0, 70)));
     wiped.process(new SigningRequest.MarkStale());
     assertFalse(wiped.isAccepted(createVote(0, VoteKind.NOTARIZE, 96, 1)));
   }
@@ -143,7 +133,7 @@ class SignerTest {
             List.of(
                 createVote(0, VoteKind.NOTARIZE, 0, 1),
                 createVote(0, VoteKind.NOTARIZE, 0, 2),
-                createSheet(0, 0, "yyy")));
+                createVote(0, VoteKind.NULLIFY, 0, 0)));
     assertEquals(
         List.of(false, true, false),
         Lists.transform(results, result -> result.refusal().isPresent()));
@@ -160,151 +150,34 @@ class SignerTest {
   }
 
   @Test
-  void sheetPositionsAreWriteOnce() {
-    assertTrue(fixture.isAccepted(createSheet(0, 1, "y--")));
-    assertTrue(fixture.isAccepted(createSheet(0, 1, "-n-")));
-    fixture.restart();
-    assertFalse(fixture.isAccepted(createSheet(0, 1, "n-y")));
-    assertFalse(fixture.isAccepted(createSheet(0, 1, "ya-")));
-    assertTrue(fixture.isAccepted(createSheet(0, 1, "yna")));
-  }
-
-  @Test
-  void refusesASheetThatDoesNotMatchItsHeader() {
-    assertFalse(fixture.isAccepted(createSheet(0, 1, "yyyy")));
-    assertFalse(fixture.isAccepted(moveToEpoch(0, createSheet(1, 1, "yyy"))));
-  }
-
-  @Test
-  void signsOneRootForSeveralBatchesOrRefusesThemAll() {
-    List<SigningRequest.BatchChoices> batches =
-        Stream.of(createSheet(0, 1, "y--"), createSheet(0, 2, "---"), createSheet(0, 3, "-na"))
-            .map(request -> request.batches().getFirst())
-            .sorted(Comparator.comparing(batch -> batch.opening().computeHash()))
-            .toList();
-    assertFalse(fixture.isAccepted(new SignBallots(createEpochId(0), batches.reversed(), true)));
-    SigningResult result = fixture.process(new SignBallots(createEpochId(0), batches, true));
-
-    List<BallotLeaf> leaves =
-        batches.stream()
-            .filter(batch -> batch.choices().countBallots() > 0)
-            .map(
-                batch ->
-                    new BallotLeaf(
-                        batch.opening().computeHash(), SparseChoices.of(batch.choices())))
-            .toList();
-    assertEquals(
-        Optional.of(fixture.ed25519Key.sign(BallotSet.toSignedBytes(createEpochId(0), leaves))),
-        result.ed25519());
-    assertEquals(
-        Lists.transform(
-            leaves, leaf -> fixture.blsKey.sign(leaf.toSheet(3).toSignedBytes(createEpochId(0)))),
-        result.shares());
-
-    fixture.restart();
-    List<SigningRequest.BatchChoices> conflicting =
-        Stream.of(createSheet(0, 2, "y--"), createSheet(0, 3, "-y-"))
-            .map(request -> request.batches().getFirst())
-            .sorted(Comparator.comparing(batch -> batch.opening().computeHash()))
-            .toList();
-    assertFalse(fixture.isAccepted(new SignBallots(createEpochId(0), conflicting, false)));
-    assertTrue(fixture.isAccepted(createSheet(0, 2, "n--")));
-  }
-
-  @Test
-  void aCarriedBatchCountsAsOpenedAtTheStartOfEachLaterEpoch() {
-    assertTrue(fixture.isAccepted(createSheet(0, 1, "y--")));
-    assertTrue(fixture.isAccepted(moveToEpoch(1, createSheet(0, 1, "--n"))));
-    fixture.process(new RaiseFloor(new EpochView(1, 64), List.of()));
-    fixture.restart();
-
-    assertFalse(fixture.isAccepted(moveToEpoch(1, createSheet(0, 1, "--y"))));
-    assertTrue(fixture.isAccepted(moveToEpoch(1, createSheet(0, 1, "-y-"))));
-    assertFalse(fixture.isAccepted(createSheet(0, 1, "y--")), "epoch 0 is over");
-    assertFalse(fixture.isAccepted(moveToEpoch(1, createSheet(0, 2, "y--"))));
-    assertTrue(fixture.isAccepted(moveToEpoch(2, createSheet(0, 2, "y--"))));
-  }
-
-  @Test
-  void aChoiceBindsInAllLaterEpochsUntilItsBatchIsReleased() {
-    SignBallots first = createSheet(0, 1, "y--");
-    assertTrue(fixture.isAccepted(first));
-    assertTrue(fixture.isAccepted(moveToEpoch(1, createSheet(0, 1, "-n-"))));
-    assertTrue(fixture.isAccepted(moveToEpoch(2, createSheet(0, 1, "---"))));
-    fixture.process(new RaiseFloor(new EpochView(2, 64), List.of()));
-    fixture.restart();
-
-    assertFalse(fixture.isAccepted(moveToEpoch(2, createSheet(0, 1, "n--"))));
-    assertFalse(fixture.isAccepted(moveToEpoch(3, createSheet(0, 1, "-y-"))));
-    assertTrue(fixture.isAccepted(moveToEpoch(3, createSheet(0, 1, "yna"))));
-    EpochView floor = new EpochView(3, 64);
-    fixture.process(new RaiseFloor(floor, List.of(getOpeningHash(first))));
-    assertEquals(List.of(new JournalRecord.Floor(floor)), fixture.records);
-  }
-
-  @Test
-  void theJournalCoversAllEpochsOfABatchOnlyIfItKnewTheBatchInItsFirst() {
-    SignBallots known = createSheet(0, 1, "---");
-    SignBallots carried = createSheet(0, 2, "y--");
-    fixture.process(known);
-    fixture.process(moveToEpoch(1, known));
-    fixture.process(moveToEpoch(1, carried));
-    EpochView opening = new EpochView(0, 1);
-    assertTrue(new SigningHistory(fixture.records).coversAllEpochs(opening, createDigest(9)));
-    fixture.process(new RaiseFloor(new EpochView(1, 64), List.of()));
-
-    SigningHistory history = new SigningHistory(fixture.records);
-    assertTrue(history.coversAllEpochs(opening, getOpeningHash(known)));
-    assertFalse(history.coversAllEpochs(opening, getOpeningHash(carried)));
-    assertFalse(history.coversAllEpochs(opening, createDigest(9)));
-    history.add(new JournalRecord.Stale());
-    assertFalse(history.coversAllEpochs(opening, getOpeningHash(known)));
-  }
-
-  private static SignBallots moveToEpoch(long epoch, SignBallots request) {
-    return new SignBallots(createEpochId(epoch), request.batches(), false);
-  }
-
-  private static Digest getOpeningHash(SignBallots request) {
-    return request.batches().getFirst().opening().computeHash();
-  }
-
-  @Test
-  void aMissingJournalAllowsOnlyARejoinUntilTheFloorIsRaised() {
+  void aMissingJournalAllowsOnlyAStreamKeyUntilTheFloorIsRaised() {
     SignerFixture wiped = new SignerFixture(List.of());
     assertFalse(wiped.isAccepted(createVote(0, VoteKind.NOTARIZE, 64, 1)));
-    assertFalse(wiped.isAccepted(createSheet(0, 64, "yyy")));
-    assertTrue(
-        wiped.process(new SignRejoin(createEpochId(0), createDigest(1))).ed25519().isPresent());
-    wiped.process(new RaiseFloor(new EpochView(0, 64), List.of()));
+    Ed25519PublicKey key = wiped.ed25519Key.getPublicKey();
+    assertEquals(
+        Optional.of(wiped.ed25519Key.sign(StreamKey.toSignedBytes(createEpochId(0), key))),
+        wiped.process(new SigningRequest.SignStreamKey(createEpochId(0), key)).ed25519());
+    wiped.process(new RaiseFloor(new EpochView(0, 64)));
     wiped.restart();
     assertFalse(wiped.isAccepted(createVote(0, VoteKind.NOTARIZE, 63, 1)));
-    assertFalse(wiped.isAccepted(createSheet(0, 63, "yyy")));
     assertTrue(wiped.isAccepted(createVote(0, VoteKind.NOTARIZE, 64, 1)));
   }
 
   @Test
-  void pruningDropsOnlyTheReleasedBatchesAndNeverLowersTheFloor() {
-    SignBallots retained = createSheet(0, 1, "y--");
-    fixture.process(retained);
-    fixture.process(createSheet(0, 2, "y--"));
-    fixture.process(
-        new RaiseFloor(new EpochView(0, 64), List.of(getOpeningHash(createSheet(0, 2, "---")))));
-    fixture.process(new RaiseFloor(new EpochView(0, 0), List.of()));
-    assertTrue(fixture.isAccepted(createSheet(0, 1, "yn-")));
-    assertFalse(fixture.isAccepted(createSheet(0, 1, "n--")));
-    assertFalse(fixture.isAccepted(createSheet(0, 2, "yn-")));
+  void pruningNeverLowersTheFloor() {
+    fixture.process(createVote(0, VoteKind.NOTARIZE, 1, 1));
+    fixture.process(new RaiseFloor(new EpochView(0, 64)));
+    fixture.process(new RaiseFloor(new EpochView(0, 0)));
+    assertEquals(List.of(new JournalRecord.Floor(new EpochView(0, 64))), fixture.records);
+    assertFalse(fixture.isAccepted(createVote(0, VoteKind.NOTARIZE, 1, 2)));
   }
 
   @Test
-  void aStaleJournalRetainsNoSheet() {
-    SignBallots sheet = createSheet(0, 1, "y--");
-    fixture.process(sheet);
+  void aStaleJournalTakesNoVoteUntilTheFloorIsRaised() {
     fixture.process(new MarkStale());
     fixture.restart();
     assertFalse(fixture.isAccepted(createVote(0, VoteKind.NOTARIZE, 64, 1)));
-    fixture.process(new RaiseFloor(new EpochView(0, 64), List.of()));
-    assertFalse(fixture.isAccepted(createSheet(0, 1, "yn-")));
+    fixture.process(new RaiseFloor(new EpochView(0, 64)));
     assertTrue(fixture.isAccepted(createVote(0, VoteKind.NOTARIZE, 64, 1)));
   }
 
@@ -342,35 +215,16 @@ class SignerTest {
   private static SigningRequest drawRequest(SplittableRandom random) {
     long epoch = random.nextInt(2);
     long view = random.nextInt(29, 35);
-    int draw = random.nextInt(40);
-    if (draw == 0) {
-      return new RaiseFloor(
-          new EpochView(epoch, view),
-          List.of(getOpeningHash(createSheet(0, random.nextInt(29, 35), "---"))));
-    }
-    return draw < 12
-        ? moveToEpoch(
-            epoch,
-            createSheet(
-                random.nextLong(epoch + 1),
-                view,
-                random
-                    .ints(3, 0, 5)
-                    .mapToObj(index -> "--yna".substring(index, index + 1))
-                    .collect(Collectors.joining())))
+    return random.nextInt(40) == 0
+        ? new RaiseFloor(new EpochView(epoch, view))
         : createVote(epoch, VoteKind.values()[random.nextInt(4)], view, random.nextInt(2));
   }
 
   private static boolean conflicts(SigningRequest first, SigningRequest second) {
-    if (first instanceof SignVote vote && second instanceof SignVote other) {
-      return vote.epochId().equals(other.epochId())
-          && vote.statement().conflictsWith(other.statement());
-    }
-    return first instanceof SignBallots sheet
-        && second instanceof SignBallots other
-        && sheet.epochId().equals(other.epochId())
-        && getOpeningHash(sheet).equals(getOpeningHash(other))
-        && sheet.batches().getFirst().choices().conflictsWith(other.batches().getFirst().choices());
+    return first instanceof SignVote vote
+        && second instanceof SignVote other
+        && vote.epochId().equals(other.epochId())
+        && vote.statement().conflictsWith(other.statement());
   }
 
   /** A kill between two writes would leave a journal that the node does not expect. */
@@ -378,10 +232,7 @@ class SignerTest {
   void aListOfRequestsIsOneWrite() {
     SigningRequest last = createVote(0, VoteKind.NOTARIZE, 129, 1);
     fixture.signer.process(
-        List.of(
-            new RaiseFloor(new EpochView(0, 64), List.of()),
-            new RaiseFloor(new EpochView(0, 128), List.of()),
-            last));
+        List.of(new RaiseFloor(new EpochView(0, 64)), new RaiseFloor(new EpochView(0, 128)), last));
     assertEquals(1, fixture.syncCount);
     assertEquals(fixture.signer.getRecords(), fixture.records);
     fixture.process(last);

@@ -1,9 +1,7 @@
 package coop.cirrane.consensus.signing;
 
-import static coop.cirrane.consensus.signing.SignerFixture.createSheet;
 import static coop.cirrane.consensus.signing.SignerFixture.createVote;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.core.codec.ByteReader;
@@ -12,20 +10,18 @@ import coop.cirrane.core.vote.VoteKind;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the signer writes to its journal, and what it returns, for the requests that it accepts. */
 class SignerWritesTest {
   private static final SigningResult NO_SIGNATURE =
-      new SigningResult(Optional.empty(), Optional.empty(), List.of(), Optional.empty());
+      new SigningResult(Optional.empty(), Optional.empty(), Optional.empty());
 
   private final SignerFixture fixture = new SignerFixture(JournalRecord.NEW_JOURNAL);
 
   @Test
   void aRepeatedRequestWritesNothing() {
     for (SigningRequest request :
-        List.of(createSheet(0, 0, "yn-"), new SigningRequest.MarkStale())) {
+        List.of(createVote(0, VoteKind.NOTARIZE, 0, 1), new SigningRequest.MarkStale())) {
       int syncCount = fixture.syncCount;
       assertTrue(fixture.isAccepted(request));
       assertTrue(fixture.isAccepted(request));
@@ -38,9 +34,7 @@ class SignerWritesTest {
   void aReplacedJournalHoldsTheEarlierRequestsOfItsSyncOnce() {
     EpochView floor = new EpochView(0, 32);
     for (SigningRequest replacing :
-        List.of(
-            new SigningRequest.RaiseFloor(floor, List.of()),
-            new SigningRequest.ForceVoting(floor))) {
+        List.of(new SigningRequest.RaiseFloor(floor), new SigningRequest.ForceVoting(floor))) {
       SignerFixture fresh = new SignerFixture(JournalRecord.NEW_JOURNAL);
 
       List<SigningResult> results =
@@ -54,32 +48,11 @@ class SignerWritesTest {
   }
 
   @Test
-  void aReservationYieldsNoSignatureAndKeepsItsBatchSignableBelowTheFloor() {
-    assertEquals(NO_SIGNATURE, fixture.process(createSheet(0, 0, "---")));
-    fixture.process(new SigningRequest.RaiseFloor(new EpochView(0, 64), List.of()));
-
-    assertTrue(fixture.isAccepted(createSheet(0, 0, "y--")));
-    assertFalse(fixture.isAccepted(createSheet(0, 1, "y--")));
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void signsSharesOnlyOnRequest(boolean signsShares) {
-    SigningRequest.SignBallots request = createSheet(0, 0, "y--");
-
-    SigningResult result =
-        fixture.process(
-            new SigningRequest.SignBallots(request.epochId(), request.batches(), signsShares));
-
-    assertEquals(signsShares ? 1 : 0, result.shares().size());
-  }
-
-  @Test
   void eachKindOfResultSurvivesItsEncoding() {
     for (SigningRequest request :
         List.of(
-            createSheet(0, 0, "y--"),
-            createSheet(0, 0, "n--"),
+            createVote(0, VoteKind.PROPOSE, 0, 1),
+            createVote(0, VoteKind.PROPOSE, 0, 2),
             createVote(0, VoteKind.NOTARIZE, 0, 1))) {
       SigningResult result = fixture.process(request);
 

@@ -80,7 +80,7 @@ class BallotSignerBenchmark {
             TestBlock opening = fixture.head.openBatch(BATCH_SIZE, 0);
             List<SigningRequest> votes = new ArrayList<>();
             if (view % 256 == 0) {
-              votes.add(new SigningRequest.RaiseFloor(new EpochView(0, view), List.of()));
+              votes.add(new SigningRequest.RaiseFloor(new EpochView(0, view)));
             }
             votes.add(fixture.createVote(view++, opening.block().hash()));
             List<BallotRequest> ballots = createRequests(fixture, opening, mode);

@@ -172,7 +172,7 @@ class RemoteBallotsTest {
         List.of(
             new SigningRequest.MarkStale(),
             new SigningRequest.ForceVoting(floor),
-            new SigningRequest.RaiseFloor(floor, List.of())),
+            new SigningRequest.RaiseFloor(floor)),
         List.of());
     closeEpoch();
     commitFence();

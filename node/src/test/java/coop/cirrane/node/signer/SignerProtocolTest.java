@@ -57,7 +57,7 @@ class SignerProtocolTest {
       Batch batch =
           new Batch(
               List.of(
-                  new SigningRequest.RaiseFloor(EpochView.FIRST, List.of()),
+                  new SigningRequest.RaiseFloor(EpochView.FIRST),
                   fixture.createVote(1, new Digest(1, 0, 0, 0)),
                   fixture.createVote(1, new Digest(2, 0, 0, 0))),
               List.of(

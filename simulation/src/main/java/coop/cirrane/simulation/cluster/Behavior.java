@@ -16,7 +16,7 @@ public interface Behavior {
 
   SigningResult REFUSAL =
       new SigningResult(
-          Optional.empty(), Optional.empty(), List.of(), Optional.of("the behavior withholds it"));
+          Optional.empty(), Optional.empty(), Optional.of("the behavior withholds it"));
 
   default void onStart(NodeProcess process) {}
 
