@@ -26,6 +26,9 @@ public final class InMemoryLedgerStore implements LedgerStore {
   /** The calls of {@link ChainHistory#findBlock}, each of which decodes a block on a real disk. */
   int historyBlockReadCount;
 
+  private long readBlockByteCount;
+  private long readRowByteCount;
+
   /** Small, so that tests reach the index rows, and hundreds of simulated nodes fit one heap. */
   public static final MemoryLimits DEFAULT_LIMITS =
       new MemoryLimits(1 << 17, 256 << 10, 60 << 10, 8 << 20, 16 << 20, 64, 1 << 18);
@@ -216,12 +219,37 @@ public final class InMemoryLedgerStore implements LedgerStore {
 
   @Override
   public synchronized byte[] getState(byte[] key) {
-    return contents.getState(key);
+    byte[] row = contents.getState(key);
+    countRow(key, row == null ? new byte[0] : row);
+    return row;
   }
 
   @Override
   public void scanState(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
-    openSnapshot().scanState(fromKey, toKey, visitor);
+    openSnapshot()
+        .scanState(
+            fromKey,
+            toKey,
+            (key, row) -> {
+              countRow(key, row);
+              return visitor.test(key, row);
+            });
+  }
+
+  private synchronized void countRow(byte[] key, byte[] row) {
+    readRowByteCount += key.length + row.length;
+  }
+
+  public synchronized boolean containsBlock(long height) {
+    return contents.blocks.containsKey(height);
+  }
+
+  public synchronized long getReadRowByteCount() {
+    return readRowByteCount;
+  }
+
+  public synchronized long getReadBlockByteCount() {
+    return readBlockByteCount;
   }
 
   @Override
@@ -231,7 +259,9 @@ public final class InMemoryLedgerStore implements LedgerStore {
 
   @Override
   public synchronized Optional<Block> findBlock(long height) {
-    return Optional.ofNullable(contents.blocks.get(height));
+    Block block = contents.blocks.get(height);
+    readBlockByteCount += block == null ? 0 : block.getBodyByteCount();
+    return Optional.ofNullable(block);
   }
 
   @Override

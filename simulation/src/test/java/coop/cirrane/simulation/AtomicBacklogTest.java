@@ -144,24 +144,23 @@ class AtomicBacklogTest extends ClusterTest {
 
   @ParameterizedTest
   @ValueSource(longs = {13_000, 3_600_000})
-  void anExpiringProposalPrecedesThePlainBacklogOfItsBatch(long extensionMs) {
+  void anExpiringProposalPassesBesideThePlainBacklogOfItsPage(long extensionMs) {
     startCluster();
     long deadlineMs = cluster.getWallTimeMs() + 30_000;
-    List<SignedProposal> expiring = new ArrayList<>();
+
     for (int index = 1; index <= 10_000; index++) {
       client.submit(
           ProposalType.DISPATCH_RULE,
           Duration.ofMillis(deadlineMs + extensionMs - cluster.getWallTimeMs()));
       if (index % 250 == 0) {
         Duration lifetime = Duration.ofMillis(deadlineMs - cluster.getWallTimeMs());
-        expiring.add(client.submit(ProposalType.DISPATCH_RULE, lifetime));
+        client.submit(ProposalType.DISPATCH_RULE, lifetime);
         cluster.advanceTime(Duration.ofMillis(400));
       }
     }
     voteBeforeDeadline(deadlineMs, 10_040);
     client.waitUntilSettled(TIMEOUT);
-    expiring.forEach(
-        each -> assertTrue(getEntry(each).index() < 5_000, "index " + getEntry(each).index()));
+    client.getProposals().forEach(each -> assertOutcome(Outcome.PASSED, each));
   }
 
   @ParameterizedTest

@@ -1,9 +1,11 @@
 package coop.cirrane.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
 import java.time.Duration;
@@ -12,15 +14,15 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** An old proposal with the first deadline is followed by a backlog of open batches. */
+/** An old proposal with the first deadline is followed by a backlog of open pages. */
 class BacklogOrderTest extends ClusterTest {
-  private static final int BATCH_COUNT = 300;
+  private static final int PAGE_COUNT = 300;
 
   private final List<SignedProposal> askedProposals = new ArrayList<>();
   private SignedProposal oldest;
 
   @BeforeEach
-  void endAnEpochWithABacklog() {
+  void openBacklog() {
     start(
         createOptions(1, 4)
             .setVotePattern(
@@ -34,30 +36,32 @@ class BacklogOrderTest extends ClusterTest {
                   return Choice.BLANK;
                 }));
     oldest = submitProposal();
-    for (int count = 0; count < BATCH_COUNT; count++) {
+    for (int count = 0; count < PAGE_COUNT; count++) {
       cluster.advanceTime(Duration.ofMillis(200));
       submitProposal();
     }
     advanceSeconds(2);
     askedProposals.clear();
-    client.submitWeightChange(cluster.getNode(0), 11, LIFETIME);
-    cluster.runUntil("the first question of the epoch", TIMEOUT, () -> !askedProposals.isEmpty());
   }
 
   @Test
-  void theFirstDeadlineIsVisitedBeforeTheBacklog() {
+  void aRestartVisitsTheFirstDeadlineBeforeTheBacklog() {
+    cluster.getNode(0).crash();
+    cluster.getNode(0).start();
     advanceSeconds(5);
-    assertEquals(BATCH_COUNT + 1, askedProposals.size());
+    assertEquals(PAGE_COUNT + 1, askedProposals.size());
     int index = askedProposals.indexOf(oldest);
-    assertTrue(index < BATCH_COUNT / 4, "index " + index);
+    assertTrue(index < PAGE_COUNT / 4, "index " + index);
   }
 
   @Test
-  void aBoundaryDoesNotSuspendManualVoting() {
-    List<Boolean> results = new ArrayList<>();
-    cluster.getNode(0).execute(replica -> results.add(replica.hasUnvisitedOpenPages()));
-    cluster.runUntil("the replica answers", TIMEOUT, () -> !results.isEmpty());
-    assertTrue(askedProposals.size() < BATCH_COUNT);
-    assertEquals(List.of(false), results);
+  void aBoundaryNeitherAsksThePolicyAgainNorSuspendsManualVoting() {
+    client.submitWeightChange(cluster.getNode(0), 11, LIFETIME);
+    runUntilEpoch(1);
+    cluster.runUntilCaughtUp(TIMEOUT);
+    assertFalse(cluster.getNode(0).getProcess().getReplica().hasUnvisitedOpenPages());
+    cluster.getNodes().forEach(node -> node.castChoice(oldest, Choice.YES));
+    assertEquals(Outcome.PASSED, client.waitForOutcome(oldest, Duration.ofSeconds(1)));
+    assertEquals(List.of(), askedProposals);
   }
 }

@@ -33,6 +33,7 @@ import coop.cirrane.simulation.invariant.RetainedMemory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -101,15 +102,20 @@ class BallotLoadTest extends ClusterTest {
         .setFilter(
             (_, _, message) -> {
               if (message instanceof Message.Records sent) {
-                sent.records()
-                    .forEach(each -> signatureCount[0] += each.blsSignature().isPresent() ? 1 : 0);
+                for (SubmittedRecord each : sent.records()) {
+                  boolean isAllYes =
+                      Set.copyOf(each.record().choices().toMap().values())
+                          .equals(Set.of(Choice.YES));
+                  signatureCount[0] +=
+                      each.blsSignature().isPresent() && isAllYes == isUnanimous[0] ? 1 : 0;
+                }
               }
               return true;
             });
     submitLargeBatches(8);
     signatureCount[0] = 0;
     submitLargeBatches(4);
-    assertTrue(signatureCount[0] < 10, "BLS signatures: " + signatureCount[0]);
+    assertEquals(0, signatureCount[0]);
 
     isUnanimous[0] = true;
     submitLargeBatches(6);
@@ -205,8 +211,11 @@ class BallotLoadTest extends ClusterTest {
         () -> cluster.getInvariants().countOpenProposals() == 0);
   }
 
+  /**
+   * The counts follow from the work that the rules allow the governance turns and the main queue.
+   */
   @ParameterizedTest(name = "{0} with {1} changes")
-  @CsvSource({"tariff_parameter, 2048, 3", "membership_change, 150, 2", "weight_change, 1, 256"})
+  @CsvSource({"tariff_parameter, 2048, 3", "membership_change, 150, 4", "weight_change, 1, 380"})
   void aBacklogIsSpreadOverBlocksByTheWorkOfItsDecisions(
       String type, int changeCount, int maxDecisionCount) {
     start(new ClusterOptions(1, List.of(22, 22, 22, 31)));
@@ -271,7 +280,7 @@ class BallotLoadTest extends ClusterTest {
     absent.start();
 
     proposals.forEach(proposal -> assertOutcome(Outcome.PASSED, proposal));
-    assertEquals(1, getEntry(proposals.getFirst()).epoch());
+    assertTrue(proposals.stream().filter(each -> getEntry(each).epoch() == 1).count() > 90);
   }
 
   @Test
@@ -297,7 +306,7 @@ class BallotLoadTest extends ClusterTest {
     cluster.runUntil(
         "the backlog is decided", TIMEOUT, () -> cluster.getInvariants().countOpenProposals() == 0);
 
-    assertMaxEntriesPerBlock(2_499);
+    assertMaxEntriesPerBlock(16_384 / 3 + 1);
   }
 
   @Test

@@ -46,8 +46,8 @@ class BallotRouteTest extends ClusterTest {
   }
 
   /**
-   * Returns whether a node that is no relay sent a record directly, while {@code silentRelays}
-   * dropped theirs.
+   * Returns whether a node that is no relay sent a record directly before the outcome, while {@code
+   * silentRelays} dropped theirs.
    */
   private boolean passWithout(Set<SimulatedNode> silentRelays) {
     boolean[] wasResent = {false};
@@ -58,7 +58,10 @@ class BallotRouteTest extends ClusterTest {
               if (!(message instanceof Message.Records sent)) {
                 return true;
               }
-              wasResent[0] |= !sent.isForRelay() && !relays.contains(sender);
+              wasResent[0] |=
+                  !sent.isForRelay()
+                      && client.findOutcome(client.getProposals().getLast()).isEmpty()
+                      && !relays.contains(sender);
               return !sent.isForRelay() || !silentRelays.contains(receiver);
             });
     SignedProposal proposal = submitProposal();

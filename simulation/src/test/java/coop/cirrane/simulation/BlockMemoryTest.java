@@ -17,11 +17,8 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.vote.Views;
-import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.ledger.BlockBuilder;
-import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.Ledger;
-import coop.cirrane.ledger.TestChain;
 import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.ClusterOptions;
@@ -35,6 +32,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -106,6 +104,9 @@ class BlockMemoryTest extends ClusterTest {
   @Test
   void aStallWithoutFinalizationsAddsOneEmptyBlockPerWindow() {
     start(createOptions(1, 4));
+    Predicate<Message> isDropped = matchNewFinalizations();
+    long height = getCommittedHeight();
+    long window = Views.getWindow(cluster.getNewestStatus().view());
     NavigableMap<Long, Block> blocksByView = new TreeMap<>();
     cluster
         .getNetwork()
@@ -114,16 +115,16 @@ class BlockMemoryTest extends ClusterTest {
               if (message instanceof BlockProposal proposal) {
                 blocksByView.put(proposal.block().block().view(), proposal.block().block());
               }
-              return !carries(message, VoteKind.FINALIZE);
+              return !isDropped.test(message);
             });
 
     submitLargeProposals(40);
 
-    assertEquals(0, getCommittedHeight());
+    assertEquals(height, getCommittedHeight());
     assertTrue(
         blocksByView.values().stream().mapToLong(Block::getBodyByteCount).sum()
             <= Limits.MAX_BODY_BYTES);
-    Collection<Block> lateBlocks = blocksByView.tailMap(Views.getFirstView(9)).values();
+    Collection<Block> lateBlocks = blocksByView.tailMap(Views.getFirstView(window + 9)).values();
     assertFalse(lateBlocks.isEmpty());
     for (Block block : lateBlocks) {
       assertTrue(
@@ -134,7 +135,7 @@ class BlockMemoryTest extends ClusterTest {
   }
 
   @Test
-  void aBlockWhoseWithdrawalsExpireAWholeBacklogEndsItsWindowAtOnce() {
+  void aBlockWithWithdrawalsAfterTheirDeadlineIsInvalidAndEndsItsWindowAtOnce() {
     start(
         createOptions(1, 4)
             .setBehavior(0, SCRIPTED)
@@ -152,22 +153,41 @@ class BlockMemoryTest extends ClusterTest {
     Adversary adversary = new Adversary(cluster.getNode(0).getProcess());
     Ledger ledger = adversary.process().getLedger();
     long view = adversary.getStatus().view();
-    BlockBuilder builder = ledger.startBlock(ledger.getFinalizedState(), view, 0, deadlineMs + 1);
-    TestChain.liftLeaderLimits(builder);
+    BlockBuilder builder = ledger.startBlock(ledger.getFinalizedState(), view, 0, deadlineMs);
     client.getProposals().stream()
         .map(client::signWithdrawal)
         .forEach(withdrawal -> assertTrue(builder.addWithdrawal(withdrawal)));
-    ExecutedBlock executed = builder.build();
-    assertEquals(200, executed.decisions().size());
+    Block timely = builder.build().block();
+    Block block =
+        Block.create(timely.getParts(), _ -> replaceTime(timely.header(), deadlineMs + 1));
 
-    adversary
-        .process()
-        .transmit(adversary.getPeerIds(), adversary.signBlock(executed.block(), List.of()));
+    adversary.process().transmit(adversary.getPeerIds(), adversary.signBlock(block, List.of()));
     cluster.advanceTime(Duration.ofMillis(100));
 
     assertEquals(200, cluster.getInvariants().countOpenProposals());
     assertTrue(Views.getWindow(cluster.getNode(1).getStatus().view()) > Views.getWindow(view));
     client.getProposals().forEach(proposal -> assertOutcome(Outcome.EXPIRED, proposal));
+  }
+
+  private static BlockHeader replaceTime(BlockHeader header, long timestampMs) {
+    return new BlockHeader(
+        header.epoch(),
+        header.snapshotHash(),
+        header.view(),
+        header.height(),
+        header.parentView(),
+        header.parentHash(),
+        header.leaderIndex(),
+        timestampMs,
+        header.bodyHash(),
+        header.batchSize(),
+        header.batchRoot(),
+        header.ledgerSize(),
+        header.ledgerRoot(),
+        header.stateHash(),
+        header.nextSnapshotHash(),
+        header.boundaryHash(),
+        header.extension());
   }
 
   private void submitLargeProposals(int seconds) {

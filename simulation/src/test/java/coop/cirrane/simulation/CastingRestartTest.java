@@ -19,9 +19,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node's ballots across restarts, lost journals and changes of keys. */
 class CastingRestartTest extends CastingClusterTest {
@@ -145,6 +147,42 @@ class CastingRestartTest extends CastingClusterTest {
     assertRecorded(Choice.YES, node, decided);
     int signedCount = node.getProcess().getSignedRecordCount();
     assertTrue(signedCount < 70, signedCount + " records for 700 pages");
+  }
+
+  /** The checkpoint has open and decided pages, both cold and hot, and lacks their blocks. */
+  @ParameterizedTest(name = "keepsJournal={0}")
+  @ValueSource(booleans = {false, true})
+  void aNodeVotesOnEveryLiveProposalAfterACheckpoint(boolean keepsJournal) {
+    startCluster(7);
+    SimulatedNode node = cluster.getNode(6);
+    List<SignedProposal> journaled = signUnrecordedNo(node);
+    node.crash();
+    cluster.getNetwork().heal();
+    List<SignedProposal> open = new ArrayList<>();
+    List<SignedProposal> decided = new ArrayList<>();
+    for (int count = 0; count < 2; count++) {
+      setChoice(Choice.BLANK, 4, 5);
+      open.addAll(openPages(40, 2, LIFETIME));
+      setChoice(Choice.YES, 4, 5);
+      decided.addAll(openPages(40, 2, LIFETIME));
+      endEpoch();
+    }
+    decided.addAll(openPages(2, 2, LIFETIME));
+    if (!keepsJournal) {
+      node.wipeDisk();
+    }
+    node.importCheckpoint(cluster.getNode(0));
+    assertEquals(Optional.empty(), node.getDisk().getStore().findBlock(getCommittedHeight() / 2));
+    setChoice(Choice.YES, 6);
+    node.start();
+
+    open.forEach(
+        proposal ->
+            assertEquals(Outcome.PASSED, client.waitForOutcome(proposal, Duration.ofSeconds(5))));
+    advanceSeconds(10);
+    node.reevaluateBallots(); // As after the backfill.
+    assertRecorded(Choice.YES, node, decided);
+    assertRecorded(keepsJournal ? Choice.NO : Choice.YES, node, journaled);
   }
 
   private SimulatedNode addNodeWithNewKeys(SimulatedNode old) {

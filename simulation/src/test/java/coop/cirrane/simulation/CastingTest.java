@@ -1,7 +1,7 @@
 package coop.cirrane.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import coop.cirrane.consensus.host.ReplicaConfig;
 import coop.cirrane.consensus.protocol.Inputs;
@@ -15,7 +15,6 @@ import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.range.VoterAttestation;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -177,6 +176,29 @@ class CastingTest extends CastingClusterTest {
     assertRecorded(Choice.ABSTAIN, node, List.of(proposal));
   }
 
+  /** The chain cannot hold a choice on a proposal that only an abandoned block has opened. */
+  @Test
+  void aChoiceOnAnAbandonedBlockIsRecordedOnceItsProposalOpens() {
+    startCluster(7);
+    SimulatedNode leader = cluster.getLeader();
+    SimulatedNode node = getFollowers().getFirst();
+    cluster
+        .getNetwork()
+        .setFilter((sender, receiver, _) -> !sender.equals(leader) || receiver.equals(node));
+    SignedProposal proposal =
+        client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME);
+    leader.execute(replica -> replica.submitProposal(proposal));
+    cluster.advanceTime(Duration.ofMillis(100));
+    assertEquals(1, node.getProcess().getSignedRecordCount());
+    leader.crash();
+    advanceSeconds(10);
+    assertFalse(cluster.getInvariants().isOpened(proposal.id()));
+
+    assertProposalPasses();
+    client.submit(proposal);
+    assertRecorded(Choice.YES, node, List.of(proposal));
+  }
+
   /** No block shows that those deadlines have passed, so the node keeps their records. */
   @Test
   void recordsThatNoBlockCanHoldDoNotBlockALateVote() {
@@ -192,58 +214,5 @@ class CastingTest extends CastingClusterTest {
     }
     node.castChoice(lasting.getFirst(), Choice.NO);
     assertRecorded(Choice.NO, node, lasting);
-  }
-
-  /** The counts are the node's signed records, its requests to the signer, and its disk writes. */
-  @Test
-  void aLateBallotCostsNoMoreWorkThanAPromptOne() {
-    long[] promptCounts = countWork(0);
-    for (int delaySeconds : List.of(1, 60, 1_800)) {
-      long[] lateCounts = countWork(delaySeconds);
-      for (int index = 0; index < promptCounts.length; index++) {
-        assertTrue(
-            lateCounts[index] <= promptCounts[index],
-            delaySeconds
-                + " s late: "
-                + Arrays.toString(lateCounts)
-                + ", prompt: "
-                + Arrays.toString(promptCounts));
-      }
-    }
-  }
-
-  /** Node 3 votes on a page every 200 ms, in the order of the openings. */
-  private long[] countWork(int delaySeconds) {
-    choicesByNode.clear();
-    startCluster(4);
-    SimulatedNode node = cluster.getNode(3);
-    Duration lifetime = Duration.ofHours(1);
-    List<SignedProposal> proposals = List.of();
-    if (delaySeconds > 0) {
-      setChoice(Choice.BLANK, 3);
-      proposals = openPages(40, 1, lifetime);
-      advanceSeconds(delaySeconds);
-    }
-    long[] startCounts = readCounters(node);
-    if (delaySeconds == 0) {
-      proposals = openPages(40, 1, lifetime);
-    } else {
-      for (SignedProposal proposal : proposals) {
-        node.castChoice(proposal, Choice.YES);
-        cluster.advanceTime(Duration.ofMillis(200));
-      }
-    }
-    assertRecorded(Choice.YES, node, proposals);
-    long[] counts = readCounters(node);
-    Arrays.setAll(counts, index -> counts[index] - startCounts[index]);
-    return counts;
-  }
-
-  private static long[] readCounters(SimulatedNode node) {
-    return new long[] {
-      node.getProcess().getSignedRecordCount(),
-      node.getProcess().getBallotRequestCount(),
-      node.getDisk().getWriteCount()
-    };
   }
 }

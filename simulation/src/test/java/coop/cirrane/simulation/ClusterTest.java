@@ -51,6 +51,7 @@ abstract class ClusterTest {
 
   SimulatedCluster cluster;
   SimulatedClient client;
+  private final Map<SimulatedNode, Long> initialNullifiedCounts = new HashMap<>();
 
   static ClusterOptions createOptions(long seed, int nodeCount) {
     return new ClusterOptions(seed, Collections.nCopies(nodeCount, 10));
@@ -65,6 +66,14 @@ abstract class ClusterTest {
     List.copyOf(cluster.getNodes()).forEach(SimulatedNode::start);
     cluster.runUntilReady(TIMEOUT);
     cluster.runUntilQuiescent(Duration.ofSeconds(1), TIMEOUT);
+    cluster
+        .getNodes()
+        .forEach(node -> initialNullifiedCounts.put(node, node.getStatus().nullifiedWindowCount()));
+  }
+
+  /** Leaves out the windows that the first fences have ended. Requires the node's first process. */
+  long countNullifiedWindows(SimulatedNode node) {
+    return node.getStatus().nullifiedWindowCount() - initialNullifiedCounts.get(node);
   }
 
   /** Like {@link #start}, but leaves the nodes stopped. */
@@ -165,6 +174,16 @@ abstract class ClusterTest {
       cluster.getLeader().execute(Replica::yieldLeadership);
       advanceSeconds(1);
     }
+  }
+
+  /** Matches the votes and certificates that finalize a further block of this epoch. */
+  Predicate<Message> matchNewFinalizations() {
+    long finalizedView = cluster.getInvariants().getBlocks().getLast().view();
+    return message ->
+        Messages.listStatements(message).stream()
+            .anyMatch(
+                statement ->
+                    statement.kind() == VoteKind.FINALIZE && statement.view() > finalizedView);
   }
 
   /** Signs with the keys of the first {@code signerCount} nodes. */

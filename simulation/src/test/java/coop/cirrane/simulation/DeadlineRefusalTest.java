@@ -81,7 +81,7 @@ class DeadlineRefusalTest extends ClusterTest {
     advanceSeconds(6);
 
     assertEquals(5, getCommittedHeight() - height);
-    assertEquals(0, node.getStatus().nullifiedWindowCount());
+    assertEquals(0, countNullifiedWindows(node));
     assertEquals(0, node.getStatus().pendingProposalCount());
     assertEquals(Optional.of(Rejection.Code.DEADLINE_PASSED), submitTo(node, proposals.getLast()));
   }

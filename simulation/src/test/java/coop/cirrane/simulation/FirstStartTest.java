@@ -44,7 +44,7 @@ class FirstStartTest extends ClusterTest {
 
   @Test
   void aNewLedgerStartsOnEmptyDisksOnlyAtTheOperatorsCommand() {
-    start(new ClusterOptions(1, WEIGHTS));
+    create(new ClusterOptions(1, WEIGHTS));
     startOnEmptyDisks(cluster.getNodes());
     advanceSeconds(30);
     assertTrue(getRecoveryStatus(cluster.getNode(0)).description().contains("--new-ledger"));
@@ -58,7 +58,7 @@ class FirstStartTest extends ClusterTest {
   /** The wiped node, a faulty one and one that was cut off hold 67%, and all show the genesis. */
   @Test
   void aNodeThatLosesItsVolumeAfterTheFirstStartSignsNoSecondChain() {
-    start(new ClusterOptions(1, WEIGHTS).setBehavior(1, SCRIPTED));
+    create(new ClusterOptions(1, WEIGHTS).setBehavior(1, SCRIPTED));
     startOnEmptyDisks(cluster.getNodes());
     startNewLedger();
     cluster.runUntilQuiescent(Duration.ofSeconds(1), TIMEOUT);
@@ -85,7 +85,7 @@ class FirstStartTest extends ClusterTest {
 
   @Test
   void theCommandDoesNotOutliveTheProcess() {
-    start(new ClusterOptions(1, WEIGHTS));
+    create(new ClusterOptions(1, WEIGHTS));
     cluster.getNodes().forEach(SimulatedNode::wipeDisk);
     SimulatedNode node = cluster.getNode(0);
     node.start();
@@ -109,8 +109,8 @@ class FirstStartTest extends ClusterTest {
 
   @Test
   void aBlockVoidsTheCommand() {
-    start(new ClusterOptions(1, WEIGHTS));
-    cluster.getNode(0).pause(); // No certificate holds its signature.
+    create(new ClusterOptions(1, WEIGHTS));
+    cluster.getNodes(1, 2, 3).forEach(SimulatedNode::start); // No certificate holds node 0.
     assertProposalPasses();
     startOnEmptyDisks(cluster.getNodes(0, 1));
     cluster.getNodes(0, 1).forEach(node -> assertEquals(Optional.empty(), allowFirstStart(node)));
@@ -122,7 +122,8 @@ class FirstStartTest extends ClusterTest {
 
   @Test
   void aNotarizationWithoutItsBlockVoidsTheCommand() {
-    start(new ClusterOptions(1, WEIGHTS));
+    create(new ClusterOptions(1, WEIGHTS));
+    cluster.getNodes(1, 2, 3).forEach(SimulatedNode::start);
     SimulatedNode node = cluster.getNode(0);
     node.wipeDisk(); // No certificate holds its signature.
     List<Message> finalizeVotes = new ArrayList<>();
@@ -143,7 +144,10 @@ class FirstStartTest extends ClusterTest {
   /** The answers with that vote arrive before the command, and no block is ever notarized. */
   @Test
   void aSignatureThatAPeerHoldsVoidsTheCommand() {
-    start(new ClusterOptions(1, WEIGHTS));
+    create(new ClusterOptions(1, WEIGHTS));
+    cluster.getNetwork().setFilter((_, _, message) -> !(message instanceof Message.BlockProposal));
+    cluster.getNodes().forEach(SimulatedNode::start);
+    advanceSeconds(3);
     SimulatedNode node = cluster.getNode(2);
     cluster.getNode(3).crash();
     cluster.getNode(0).crash();

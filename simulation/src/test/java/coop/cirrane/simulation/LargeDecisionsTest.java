@@ -1,11 +1,9 @@
 package coop.cirrane.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.ballot.Choice;
-import coop.cirrane.core.block.Block;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.KeyChange;
@@ -17,11 +15,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Honest nodes spread the outcomes of 150 proposals of 112 KiB over blocks of a few MiB. */
+/** An outcome other than passed reads no proposal. Here 150 of them have 16 MiB. */
 class LargeDecisionsTest extends ClusterTest {
   private static final int PROPOSAL_COUNT = 150;
 
   private Choice choice = Choice.BLANK;
+  private long initialReadByteCount;
 
   /** Returns the common deadline. Member 1 has the last proposal, and member 0 the others. */
   private long openBacklog() {
@@ -37,27 +36,23 @@ class LargeDecisionsTest extends ClusterTest {
       client.submit(client.createProposal(index / PROPOSAL_COUNT, changes, "r" + index, lifetime));
       cluster.advanceTime(Duration.ofMillis(200));
     }
+    initialReadByteCount = countReadBytes();
     return deadlineMs;
   }
 
-  private void assertMaxEntriesPerBlock(int maxCount) {
-    long count = getMaxEntriesPerBlock();
-    assertTrue(count <= maxCount, "a block has " + count + " entries");
+  private long countReadBytes() {
+    return cluster.getNodes().stream()
+        .mapToLong(node -> node.getDisk().getStore().getReadBlockByteCount())
+        .max()
+        .orElseThrow();
   }
 
-  private long getMaxEntriesPerBlock() {
-    long maxCount = 0;
-    long previousSize = 0;
-    for (Block block : cluster.getInvariants().getBlocks()) {
-      long count = block.header().ledgerSize() - previousSize;
-      maxCount = Math.max(maxCount, count);
-      previousSize += count;
-    }
-    return maxCount;
+  private void assertNoProposalIsRead() {
+    assertEquals(initialReadByteCount, countReadBytes());
   }
 
   @Test
-  void largeWithdrawalsTakeTurnsByMemberAndNeedNoResend() {
+  void largeWithdrawalsReadNoProposalAndNeedNoResend() {
     openBacklog();
     List<SignedProposal> proposals = client.getProposals();
     long nullifiedCount = cluster.getLeader().getStatus().nullifiedWindowCount();
@@ -69,15 +64,15 @@ class LargeDecisionsTest extends ClusterTest {
     cluster.advanceTime(Duration.ofMillis(900));
 
     assertEquals(0, cluster.getInvariants().countOpenProposals());
-    assertMaxEntriesPerBlock(19);
+    assertNoProposalIsRead();
     proposals.forEach(proposal -> assertOutcome(Outcome.WITHDRAWN, proposal));
-    assertTrue(getEntry(proposals.getLast()).index() < 3 * 19);
+
     assertEquals(nullifiedCount, cluster.getLeader().getStatus().nullifiedWindowCount());
   }
 
   @ParameterizedTest(name = "marginMs={0}")
   @ValueSource(ints = {0, 100})
-  void ballotsAtTheDeadlineExpireFewBatchesPerBlock(int marginMs) {
+  void ballotsAtTheDeadlineMakeNoExpiryReadAProposal(int marginMs) {
     long deadlineMs = openBacklog();
     cluster.advanceTime(Duration.ofMillis(deadlineMs - marginMs - cluster.getWallTimeMs()));
     cluster.getNodes().forEach(node -> node.setSignerDelayMs(110));
@@ -85,11 +80,11 @@ class LargeDecisionsTest extends ClusterTest {
     getFollowers().getFirst().reevaluateBallots();
 
     client.getProposals().forEach(proposal -> assertOutcome(Outcome.EXPIRED, proposal));
-    assertMaxEntriesPerBlock(2 * 19);
+    assertNoProposalIsRead();
   }
 
   @Test
-  void aDelayedRecordExpiresFewPagesPerBlock() {
+  void aDelayedRecordMakesNoExpiryReadAProposal() {
     long deadlineMs = openBacklog();
     cluster.advanceTime(Duration.ofMillis(deadlineMs - 1_200 - cluster.getWallTimeMs()));
     cluster.getNodes().forEach(node -> node.setSignerDelayMs(110));
@@ -98,6 +93,6 @@ class LargeDecisionsTest extends ClusterTest {
     getFollowers().getFirst().reevaluateBallots();
 
     client.getProposals().forEach(proposal -> assertOutcome(Outcome.EXPIRED, proposal));
-    assertMaxEntriesPerBlock(2 * 19);
+    assertNoProposalIsRead();
   }
 }

@@ -64,7 +64,7 @@ class LeaderChangeTest extends ClusterTest {
   }
 
   private long countNullifiedWindows() {
-    return cluster.getNodes().getLast().getStatus().nullifiedWindowCount();
+    return countNullifiedWindows(cluster.getActiveNodes().getLast());
   }
 
   /** Returns the time from the previous block to each first block of a window. */
@@ -74,8 +74,8 @@ class LeaderChangeTest extends ClusterTest {
         .filter(index -> Views.isWindowStart(blocks.get(index).view()))
         .mapToObj(
             index ->
-                blocks.get(index).header().timestampMs()
-                    - blocks.get(index - 1).header().timestampMs())
+                cluster.getBuildTimeMs(blocks.get(index))
+                    - cluster.getBuildTimeMs(blocks.get(index - 1)))
         .toList();
   }
 
@@ -114,8 +114,8 @@ class LeaderChangeTest extends ClusterTest {
       if (Views.isWindowStart(header.view())) {
         long entryMs =
             requireNonNull(entryTimesMs.get(header.leaderIndex(), Views.getWindow(header.view())));
-        long dueMs = blocks.get(index - 1).header().timestampMs() + maxGapMs;
-        delaysMs.add(header.timestampMs() - Math.max(entryMs, dueMs));
+        long dueMs = cluster.getBuildTimeMs(blocks.get(index - 1)) + maxGapMs;
+        delaysMs.add(cluster.getBuildTimeMs(blocks.get(index)) - Math.max(entryMs, dueMs));
       }
     }
     assertTrue(delaysMs.size() >= 6 && Collections.max(delaysMs) <= 0, "delays in ms: " + delaysMs);
@@ -137,8 +137,8 @@ class LeaderChangeTest extends ClusterTest {
     return IntStream.range((int) fromHeight, blocks.size())
         .mapToLong(
             index ->
-                blocks.get(index).header().timestampMs()
-                    - blocks.get(index - 1).header().timestampMs())
+                cluster.getBuildTimeMs(blocks.get(index))
+                    - cluster.getBuildTimeMs(blocks.get(index - 1)))
         .max()
         .orElseThrow();
   }
@@ -234,8 +234,7 @@ class LeaderChangeTest extends ClusterTest {
 
     long gapMs = measureMaxGapMs(height);
     assertTrue(gapMs < 350, "no block for " + gapMs + " ms");
-    assertEquals(
-        3, cluster.getNode(schedule.getLeader(window + 3)).getStatus().nullifiedWindowCount());
+    assertEquals(3, countNullifiedWindows(cluster.getNode(schedule.getLeader(window + 3))));
   }
 
   @Test
@@ -409,7 +408,7 @@ class LeaderChangeTest extends ClusterTest {
   }
 
   @Test
-  void escalatedLateRecordsShareBlocksAndEndNoWindow() {
+  void escalatedLateRecordsReachOneBlockEachAndEndNoWindow() {
     start(
         createOptions(1, 7)
             .setBehavior(0, SCRIPTED)
@@ -432,7 +431,15 @@ class LeaderChangeTest extends ClusterTest {
     }
     advanceSeconds(5);
     assertEquals(proposals.size(), listInputs(RangeRecord.class, height).size());
-    assertTrue(getCommittedHeight() - height <= 16, "blocks: " + (getCommittedHeight() - height));
+    long writeCount = cluster.countDiskWrites();
+    forger
+        .adversary()
+        .process()
+        .transmit(
+            forger.adversary().getPeerIds(),
+            forger.createEscalation(forgeRecord(0, proposals.getFirst(), "nn")));
+    advanceSeconds(5);
+    assertEquals(writeCount, cluster.countDiskWrites());
     assertEquals(nullifiedCount, countNullifiedWindows());
   }
 
@@ -455,8 +462,8 @@ class LeaderChangeTest extends ClusterTest {
 
     List<Block> blocks = cluster.getInvariants().getBlocks();
     long gapMs =
-        blocks.get((int) height + 1).header().timestampMs()
-            - blocks.get((int) height).header().timestampMs();
+        cluster.getBuildTimeMs(blocks.get((int) height + 1))
+            - cluster.getBuildTimeMs(blocks.get((int) height));
     assertTrue(gapMs < 150, "the ballots' block followed after " + gapMs + " ms");
   }
 }

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -86,7 +87,8 @@ class LostJournalsTest extends ClusterTest {
   void aFinalizationThatOnlyAClientHoldsSurvives(long seed) {
     start(new ClusterOptions(seed, WEIGHTS));
     long height = getCommittedHeight();
-    cluster.getNetwork().setFilter((_, _, message) -> !carries(message, VoteKind.FINALIZE));
+    Predicate<Message> isDropped = matchNewFinalizations();
+    cluster.getNetwork().setFilter((_, _, message) -> !isDropped.test(message));
     submitProposal();
     cluster.runUntil(
         "a quorum signs finalize",

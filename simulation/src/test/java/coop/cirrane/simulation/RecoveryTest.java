@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,7 +43,8 @@ class RecoveryTest extends ClusterTest {
   void aFinalizationThatOnlyAClientHoldsSurvivesAPowerLossEverywhere(long seed) {
     start(createOptions(seed, 4));
     long height = getCommittedHeight();
-    cluster.getNetwork().setFilter((_, _, message) -> !carries(message, VoteKind.FINALIZE));
+    Predicate<Message> isDropped = matchNewFinalizations();
+    cluster.getNetwork().setFilter((_, _, message) -> !isDropped.test(message));
     submitProposal();
     cluster.runUntil(
         "a quorum signs finalize",

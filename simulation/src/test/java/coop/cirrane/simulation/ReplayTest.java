@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -51,12 +52,12 @@ class ReplayTest extends ClusterTest {
   }
 
   @Test
-  void fetchesFromSeveralPeersAtOnceAndVotesOnOldProposalsMeanwhile() {
+  void fetchesFromSeveralPeersAtOnceAndVotesRightAfterwards() {
     missBlocks(new ClusterOptions(1, WEIGHTS));
     long missedHeight = getCommittedHeight();
     Set<SimulatedNode> awaitedPeers = new HashSet<>();
     List<Integer> awaitedCounts = new ArrayList<>();
-    List<Long> ballotHeights = new ArrayList<>();
+
     cluster
         .getNetwork()
         .setFilter(
@@ -66,18 +67,16 @@ class ReplayTest extends ClusterTest {
               } else if (message instanceof Message.ChainRequest && sender.equals(node)) {
                 awaitedPeers.add(receiver);
                 awaitedCounts.add(awaitedPeers.size());
-              } else if (message instanceof Message.Records && sender.equals(node)) {
-                ballotHeights.add(node.getHeadHeight());
               }
               return true;
             });
     node.start();
-    waitingProposals.forEach(proposal -> assertOutcome(Outcome.PASSED, proposal));
-
+    cluster.runUntil(
+        "the node catches up", Duration.ofSeconds(2), () -> node.getHeadHeight() >= missedHeight);
+    advanceSeconds(1);
+    waitingProposals.forEach(
+        proposal -> assertEquals(Optional.of(Outcome.PASSED), client.findOutcome(proposal)));
     assertTrue(Collections.max(awaitedCounts) >= 3, "concurrent requests: " + awaitedCounts);
-    assertTrue(
-        ballotHeights.getFirst() < missedHeight * 3 / 4,
-        "first ballots at height " + ballotHeights.getFirst() + " of " + missedHeight);
   }
 
   @Test

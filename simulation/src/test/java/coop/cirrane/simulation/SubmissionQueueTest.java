@@ -11,7 +11,6 @@ import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.ledger.Rejection;
 import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.cluster.SimulatedNode;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -286,6 +286,7 @@ class SubmissionQueueTest extends ClusterTest {
   void aBacklogOfAllMembersEntersBlocksOnlyAsEarlierOnesBecomeFinal(
       int valueLength, int countPerMember, int minCount, int maxCount) {
     start(createOptions(1, 4));
+    Predicate<Message> isDropped = matchNewFinalizations();
     Map<Digest, Integer> sizesByBlock = new HashMap<>();
     cluster
         .getNetwork()
@@ -295,7 +296,7 @@ class SubmissionQueueTest extends ClusterTest {
                 Block block = proposal.block().block();
                 sizesByBlock.put(block.hash(), block.header().batchSize());
               }
-              return !carries(message, VoteKind.FINALIZE);
+              return !isDropped.test(message);
             });
     for (int memberIndex = 0; memberIndex < SimulatedCluster.MEMBER_COUNT; memberIndex++) {
       assertEquals(

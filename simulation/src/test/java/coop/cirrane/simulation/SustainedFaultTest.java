@@ -160,9 +160,12 @@ class SustainedFaultTest extends ClusterTest {
   @Test
   void anOldNullificationThatOnlyAVeryLightNodeStillHoldsReachesTheOthers() {
     start(new ClusterOptions(1, List.of(10_000, 10_000, 1, 10_000)).setBehavior(0, SCRIPTED));
+    assertProposalPasses();
+    advanceSeconds(1);
     SimulatedNode lightNode = cluster.getNode(2);
     cluster.getNetwork().partitionOneWay(List.of(lightNode));
     lightNode.pause(); // It signs none of the nullifications.
+    long window = Views.getWindow(lightNode.getStatus().view());
     for (int windowCount = 0; windowCount < 3; windowCount++) {
       cluster.getLeader().execute(Replica::yieldLeadership);
       advanceSeconds(1);
@@ -170,7 +173,7 @@ class SustainedFaultTest extends ClusterTest {
     cluster.getNodes(0, 1, 3).forEach(SimulatedNode::crash);
     lightNode.start();
     advanceSeconds(1);
-    assertEquals(Views.getFirstView(3), lightNode.getStatus().view());
+    assertEquals(Views.getFirstView(window + 3), lightNode.getStatus().view());
 
     cluster.getNetwork().heal();
     cluster.getNodes(1, 3).forEach(SimulatedNode::start);

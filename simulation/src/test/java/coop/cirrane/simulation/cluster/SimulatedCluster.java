@@ -1,7 +1,9 @@
 package coop.cirrane.simulation.cluster;
 
 import coop.cirrane.consensus.ReplicaStatus;
+import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Charter;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.MemberInfo;
@@ -21,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -58,6 +61,7 @@ public final class SimulatedCluster {
   private final List<Ed25519Signer> memberKeys = new ArrayList<>();
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final Map<String, Keys> faultyKeys = new TreeMap<>();
+  private final Map<Digest, Long> buildTimesMs = new HashMap<>();
   private final List<CommitListener> commitListeners = new ArrayList<>();
 
   SimulatedCluster(ClusterOptions options) {
@@ -227,6 +231,15 @@ public final class SimulatedCluster {
 
   public void addCommitListener(CommitListener listener) {
     commitListeners.add(listener);
+  }
+
+  void notifyBlockBuilt(Digest blockHash) {
+    buildTimesMs.put(blockHash, getWallTimeMs());
+  }
+
+  /** Returns when a replica completed the block. Its timestamp is that of its first input. */
+  public long getBuildTimeMs(Block block) {
+    return buildTimesMs.get(block.hash());
   }
 
   void notifyCommit(SimulatedNode node, ExecutedBlock block, Optional<Head> head) {

@@ -9,6 +9,11 @@ import coop.cirrane.consensus.read.BarrierResult;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.LedgerStore;
+import coop.cirrane.ledger.checkpoint.CheckpointException;
+import coop.cirrane.ledger.checkpoint.CheckpointExport;
+import coop.cirrane.ledger.checkpoint.CheckpointImport;
+import coop.cirrane.ledger.execution.StateMachine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -185,6 +190,28 @@ public final class SimulatedNode {
     disk.replace(journalRecords);
   }
 
+  /**
+   * Ends the process, and moves its ledger to the checkpoint of {@code peer}, if that is ahead. The
+   * blocks in between stay missing.
+   */
+  public void importCheckpoint(SimulatedNode peer) {
+    crash();
+    StateMachine ledger =
+        new StateMachine(cluster.getGenesis(), cluster.getScheme(), disk.getStore());
+    LedgerStore source = peer.disk.getStore();
+    CheckpointExport export = CheckpointExport.open(source).orElse(null);
+    if (export != null
+        && export.getOffer().head().header().height() > ledger.getFinalizedState().height()) {
+      log("imports the checkpoint of " + peer);
+      try {
+        CheckpointImport.importCheckpoint(
+            ledger, export.getOffer(), new StoreCheckpointSource(source, export));
+      } catch (CheckpointException e) {
+        throw new IllegalStateException("cannot import the checkpoint of " + peer, e);
+      }
+    }
+  }
+
   public void setClockOffsetMs(long clockOffsetMs) {
     log("has a clock offset of " + clockOffsetMs + " ms");
     this.clockOffsetMs = clockOffsetMs;
@@ -222,7 +249,12 @@ public final class SimulatedNode {
 
   /** Casts a deferred choice on an opened proposal, whatever the vote pattern says. */
   public void castChoice(SignedProposal proposal, Choice choice) {
-    getProcess().castChoice(proposal, choice);
+    castChoices(List.of(proposal), choice);
+  }
+
+  /** Like {@link #castChoice}, in one call of the replica. */
+  public void castChoices(List<SignedProposal> proposals, Choice choice) {
+    getProcess().castChoices(proposals, choice);
   }
 
   /** Starts a read barrier, whose result is checked against the commits that exist now. */

@@ -2,6 +2,7 @@ package coop.cirrane.simulation.cluster;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Maps;
 import coop.cirrane.consensus.host.PagePolicy;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
@@ -10,10 +11,12 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.ledger.page.PageView;
+import coop.cirrane.simulation.invariant.Invariants;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -48,9 +51,10 @@ final class SimulatedPolicy implements PagePolicy {
       positions.stream()
           .forEach(
               position -> {
-                Choice choice = decide(page.batch().getProposal(position));
+                SignedProposal proposal = findProposal(page, position).orElse(null);
+                Choice choice = proposal == null ? Choice.BLANK : decide(proposal);
                 choices.set(position, choice);
-                reportAccepted(state, page, position, choice);
+                reportAccepted(state, page, position, proposal, choice);
                 deferred.set(position, choice == Choice.BLANK);
               });
       if (!deferred.isEmpty()) {
@@ -83,43 +87,69 @@ final class SimulatedPolicy implements PagePolicy {
           .forEach(
               position ->
                   choices.put(
-                      deferred.firstNumber + position, decide(page.batch().getProposal(position))));
+                      deferred.firstNumber + position,
+                      decide(getFinalProposal(deferred.firstNumber + position))));
       choices.values().removeIf(choice -> choice == Choice.BLANK);
       if (!choices.isEmpty() && cast.test(RangeChoices.of(choices))) {
         choices.forEach(
             (number, choice) -> {
               int position = (int) (number - deferred.firstNumber);
               deferred.positions.clear(position);
-              reportAccepted(finalized, page, position, choice);
+              reportAccepted(finalized, page, position, getFinalProposal(number), choice);
             });
       }
     }
   }
 
   /** Bypasses the pattern. */
-  void castChoice(
-      EngineState finalized, SignedProposal proposal, Choice choice, Predicate<RangeChoices> cast) {
-    long number = cluster.getInvariants().getProposalNumber(proposal.id());
-    cluster.getInvariants().onPolicyChoice(node, proposal, choice);
+  void castChoices(
+      EngineState finalized,
+      List<SignedProposal> proposals,
+      Choice choice,
+      Predicate<RangeChoices> cast) {
+    Invariants invariants = cluster.getInvariants();
+    Map<Long, SignedProposal> proposalsByNumber =
+        Maps.uniqueIndex(proposals, each -> invariants.getProposalNumber(each.id()));
+    proposals.forEach(each -> invariants.onPolicyChoice(node, each, choice));
     checkState(
-        cast.test(RangeChoices.of(Map.of(number, choice))),
-        "%s refused a choice on number %s",
+        cast.test(RangeChoices.of(Maps.transformValues(proposalsByNumber, _ -> choice))),
+        "%s refused choices on %s",
         node,
-        number);
-    finalized
-        .findPage(number)
-        .filter(page -> page.layout().firstNumber() <= number)
-        .ifPresent(
-            page ->
-                reportAccepted(
-                    finalized, page, (int) (number - page.layout().firstNumber()), choice));
+        proposalsByNumber.keySet());
+    proposalsByNumber.forEach(
+        (number, proposal) ->
+            finalized
+                .findPage(number)
+                .filter(page -> page.layout().firstNumber() <= number)
+                .ifPresent(
+                    page ->
+                        reportAccepted(
+                            finalized,
+                            page,
+                            (int) (number - page.layout().firstNumber()),
+                            proposal,
+                            choice)));
   }
 
-  private void reportAccepted(EngineState state, PageView page, int position, Choice choice) {
+  private void reportAccepted(
+      EngineState state, PageView page, int position, SignedProposal proposal, Choice choice) {
     if (choice != Choice.BLANK) {
       cluster
           .getInvariants()
-          .onChoiceAccepted(node, state.epoch().snapshot(), page, position, choice);
+          .onChoiceAccepted(node, state.epoch().snapshot(), page, position, proposal, choice);
     }
+  }
+
+  /** A checkpoint omits the block of a decided page. */
+  private Optional<SignedProposal> findProposal(PageView page, int position) {
+    boolean isOmitted =
+        !page.hasOpenProposals()
+            && !node.getDisk().getStore().containsBlock(page.batch().openingHeader().height());
+    return isOmitted ? Optional.empty() : Optional.of(page.batch().getProposal(position));
+  }
+
+  /** Stands for a read of the store, after any backfill. */
+  private SignedProposal getFinalProposal(long number) {
+    return cluster.getInvariants().getProposal(number);
   }
 }

@@ -24,6 +24,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.EpochView;
+import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.Ledger;
@@ -132,12 +133,12 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
         });
   }
 
-  /** Casts a choice on a proposal that this node's final state holds, as a policy would. */
-  void castChoice(SignedProposal proposal, Choice choice) {
+  /** Casts a choice on proposals that this node's final state holds, as a policy would. */
+  void castChoices(List<SignedProposal> proposals, Choice choice) {
     processor.enqueue(
         () ->
-            policy.castChoice(
-                (EngineState) ledger.getFinalizedState(), proposal, choice, replica::castChoices));
+            policy.castChoices(
+                (EngineState) ledger.getFinalizedState(), proposals, choice, replica::castChoices));
   }
 
   void start() {
@@ -280,6 +281,10 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
     return cluster.getNetwork().isConnected(peerId);
   }
 
+  public long getSignatureCheckCount() {
+    return processor.getSignatureCheckCount();
+  }
+
   /** Returns the most signatures that one task has checked. */
   public long getMaxTaskCheckCount() {
     return processor.getMaxTaskCheckCount();
@@ -324,6 +329,10 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
     if (!node.getBehavior().allowsSigning(this, request)) {
       schedule(Behavior.REFUSAL_DELAY_MS, () -> onResult.accept(Behavior.REFUSAL));
       return;
+    }
+    if (request instanceof SigningRequest.SignVote vote
+        && vote.statement().kind() == VoteKind.PROPOSE) {
+      cluster.notifyBlockBuilt(vote.statement().blockHash());
     }
     pendingSignatures.add(new PendingSignature(request, onResult));
     startSigner();

@@ -116,6 +116,10 @@ public final class Invariants {
     return pages.getRecordedChoice(snapshot.getVoterNumber(snapshot.indexOf(nodeId)), proposalId);
   }
 
+  public SignedProposal getProposal(long number) {
+    return pages.getProposal(number);
+  }
+
   public long getProposalNumber(Digest proposalId) {
     return pages.getNumber(proposalId);
   }
@@ -311,7 +315,12 @@ public final class Invariants {
 
   /** The replica has taken a choice, as a voter of {@code snapshot}. */
   public void onChoiceAccepted(
-      SimulatedNode node, Snapshot snapshot, PageView page, int position, Choice choice) {
+      SimulatedNode node,
+      Snapshot snapshot,
+      PageView page,
+      int position,
+      SignedProposal proposal,
+      Choice choice) {
     int nodeIndex = snapshot.indexOf(node.getId());
     if (isEnabled && nodeIndex >= 0) {
       choices.addAcceptedChoice(
@@ -320,7 +329,7 @@ public final class Invariants {
               snapshot.getVoterNumber(nodeIndex),
               page.layout().firstNumber() + position,
               page.batch().openingHash(),
-              page.batch().getProposal(position),
+              proposal,
               choice));
     }
   }

@@ -104,6 +104,10 @@ final class PageInvariant {
         : columns.get(number).countedChoices.getOrDefault(voterNumber, Choice.BLANK);
   }
 
+  SignedProposal getProposal(long number) {
+    return columns.get((int) number).signed;
+  }
+
   long getNumber(Digest proposalId) {
     return requireNonNull(numbersById.get(proposalId), "no page holds the proposal");
   }

@@ -179,6 +179,11 @@ final class FaultInjector {
     } else {
       interrupt(node, random.nextBoolean() ? SimulatedNode::wipeDisk : SimulatedNode::loseJournal);
     }
+    if (random.nextInt(3) == 0) {
+      interrupt(
+          node,
+          _ -> node.importCheckpoint(cluster.getNode(random.nextInt(cluster.getNodes().size()))));
+    }
   }
 
   /**
