@@ -5,12 +5,14 @@ import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
+import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.governance.GovernedValues;
 import coop.cirrane.ledger.table.KeyValue;
 import coop.cirrane.node.policy.rules.LedgerView;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -144,9 +146,14 @@ final class LedgerViews {
         return current;
       }
       try {
+        LedgerArchive archive = finalView.replica.archive();
         // Other proposals than those on its key change a governed setting too.
-        if (!GovernedValues.isGoverned(type)) {
-          return EarlierValues.findValue(finalView.replica.archive(), proposal.id(), type, key);
+        OptionalLong outcomeIndex =
+            GovernedValues.isGoverned(type)
+                ? OptionalLong.empty()
+                : archive.findDecisionIndex(proposal.id());
+        if (outcomeIndex.isPresent()) {
+          return archive.findValueAtSize(type, key, current.get(), outcomeIndex.getAsLong());
         }
       } catch (HistoryUnavailableException _) {
         // The value stays unresolved.

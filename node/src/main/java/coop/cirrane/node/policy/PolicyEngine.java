@@ -133,10 +133,10 @@ public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoClos
     if (opened != null || !entries.isEmpty()) {
       thread.execute(
           () -> {
+            deferred.onEntries(entries);
             if (opened != null) {
               deferred.addPage(opened);
             }
-            deferred.onEntries(entries);
           });
     }
   }
