@@ -18,11 +18,12 @@ final class BundleVerifier {
   static final long DEFERRAL_NS = 10_000_000_000L;
 
   private final ClientContext context;
-  private final BundleReader reader = new BundleReader();
+  private final BundleReader reader;
   private CompletableFuture<?> previousBundle = CompletableFuture.completedFuture(null);
 
   BundleVerifier(ClientContext context) {
     this.context = context;
+    reader = context.getVerifier().createBundleReader();
   }
 
   CompletableFuture<List<VerifiedReceipt>> verifyBundle(

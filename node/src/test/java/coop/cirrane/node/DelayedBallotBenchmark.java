@@ -174,9 +174,7 @@ class DelayedBallotBenchmark {
 
   private void serveReceipts(LedgerArchive archive, ReceiptVerifier verifier, ExecutedBlock block)
       throws Exception {
-    measure(
-        "prepare_us",
-        Executors.callable(() -> archive.prepareReceipts(block.block().header().height()), true));
+    measure("prepare_us", Executors.callable(archive.prepareReceipts(block, _ -> true), true));
     List<Long> indexes =
         block.entries().stream()
             .map(Entry::index)

@@ -36,7 +36,7 @@ final class BallotSignatureCache {
           proof.writeSignedContent(openingHash, writer.write(epochKey));
           writer.write(proof.attestation());
         },
-        proof -> proof.verify(scheme, epoch, openingHash))) {
+        chunk -> chunk.stream().allMatch(proof -> proof.verify(scheme, epoch, openingHash)))) {
       return false;
     }
     for (BallotProof proof : unmarkedProofs) {

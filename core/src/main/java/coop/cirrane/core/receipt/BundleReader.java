@@ -21,6 +21,7 @@ import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.range.VoterAttestation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Decodes the bundles that one {@link BundleWriter} wrote, in their order. It verifies nothing.
@@ -30,8 +31,18 @@ public final class BundleReader {
   /** Each is a {@link SharedHeader}, a {@link SharedRecord} or a {@link Snapshot}. */
   private final List<Object> table = new ArrayList<>();
 
+  private final UnaryOperator<SharedRecord> internRecord;
   private long tableSize;
   private int receiptCount;
+
+  /** Shares nothing with other readers; see {@link ReceiptVerifier#createBundleReader}. */
+  public BundleReader() {
+    this(UnaryOperator.identity());
+  }
+
+  BundleReader(UnaryOperator<SharedRecord> internRecord) {
+    this.internRecord = internRecord;
+  }
 
   public RangeBundle readBundle(byte[] encoding) {
     return ByteReader.decode(encoding, this::readBundle);
@@ -74,7 +85,7 @@ public final class BundleReader {
       Object value =
           switch (reader.readTag(SharedTable.TAG_COUNT)) {
             case SharedTable.HEADER_TAG -> new SharedHeader(BlockHeader.read(reader));
-            case SharedTable.RECORD_TAG -> readRecord(reader, headEpoch);
+            case SharedTable.RECORD_TAG -> internRecord.apply(readRecord(reader, headEpoch));
             default -> Snapshot.read(reader);
           };
       if (value instanceof SharedRecord record) {

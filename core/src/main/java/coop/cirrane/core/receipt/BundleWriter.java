@@ -139,12 +139,12 @@ public final class BundleWriter {
       RecordSelection selection, Group group, Set<Long> epochNumbers) {
     long previousEpoch = selection.getWeightEpoch();
     epochNumbers.add(previousEpoch);
-    for (RecordSelection.Reference reference : selection.records) {
-      if (reference.block().header().epoch() != previousEpoch) {
-        previousEpoch = reference.block().header().epoch();
+    for (EncodedRecord record : selection.records) {
+      if (record.epoch != previousEpoch) {
+        previousEpoch = record.epoch;
         epochNumbers.add(previousEpoch);
       }
-      group.addAnchor(reference.block().getAnchorHeight(reference.recordIndex()));
+      group.addAnchor(record.anchor.height());
     }
   }
 

@@ -38,11 +38,10 @@ public final class ProofAssembler {
    *     holds the transitions from there on, and the earlier snapshots that it needs.
    */
   public RangeReceipt createReceipt(RecordSelection selection, Head head, long knownEpoch) {
-    List<EpochRecord> records =
-        selection.records.stream().map(RecordSelection.Reference::toEpochRecord).toList();
+    List<EpochRecord> records = selection.records.stream().map(EncodedRecord::decode).toList();
     List<EpochRecord> lateRecords =
         selection.lateRecords.stream()
-            .map(RecordSelection.Reference::toEpochRecord)
+            .map(EncodedRecord::decode)
             .filter(record -> record.epoch() <= head.header().epoch())
             .toList();
     SortedSet<Long> anchorHeights = new TreeSet<>();

@@ -15,6 +15,7 @@ import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.merkle.MerkleHashes;
 import coop.cirrane.core.merkle.PartialMerkleTree;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.crypto.SignatureScheme;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -117,15 +118,17 @@ final class RangeVerifier {
     recordsByEpoch.forEach(
         (number, epochRecords) -> {
           Epoch epoch = epochs.getRangeEpoch(number);
+          List<SharedRecord> unverified =
+              epochRecords.stream().filter(record -> !record.isVerifiedIn(epoch)).toList();
           Digest epochKey = epoch.id().startMessage(Domain.RANGE_RECORD).toDigest();
           check(
               signatures.verifyAll(
-                  Lists.transform(epochRecords, SharedRecord::toRecord),
+                  Lists.transform(unverified, SharedRecord::toRecord),
                   (record, writer) -> writer.write(epochKey).write(record),
-                  record -> record.verify(scheme, epoch)),
+                  chunk -> RangeRecord.verifyAll(scheme, epoch, chunk)),
               "the signature of a record is invalid in epoch %s",
               number);
-          epochRecords.forEach(record -> record.markVerified(epoch));
+          unverified.forEach(record -> record.markVerified(epoch));
         });
   }
 

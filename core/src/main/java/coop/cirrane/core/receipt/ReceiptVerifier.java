@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static coop.cirrane.core.receipt.VerificationException.check;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.core.ballot.BallotProof;
@@ -35,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -48,6 +50,7 @@ public final class ReceiptVerifier {
   private final EpochChainVerifier epochChain;
   private final BallotSignatureCache ballotSignatures;
   private final RangeVerifier rangeVerifier;
+  private final Supplier<RecordInterner> interner = Suppliers.memoize(RecordInterner::new);
 
   /** Trusts {@code genesis}, including its proofs of possession. */
   public ReceiptVerifier(SignatureScheme scheme, Genesis genesis) {
@@ -70,6 +73,11 @@ public final class ReceiptVerifier {
 
   public Genesis genesis() {
     return genesis;
+  }
+
+  /** Returns a reader for one connection. It shares equal records with this verifier's others. */
+  public BundleReader createBundleReader() {
+    return new BundleReader(record -> interner.get().intern(record));
   }
 
   /** Returns the highest verified epoch. A proof may omit the transitions that lead to it. */

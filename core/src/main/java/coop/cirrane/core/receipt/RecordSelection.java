@@ -3,9 +3,7 @@ package coop.cirrane.core.receipt;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.entry.Entry;
-import coop.cirrane.core.evidence.EpochRecord;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.core.range.RangeRecord;
 import java.util.List;
 
 /** A decision with the records that prove its ballots, as {@link RecordSelector} returns it. */
@@ -15,19 +13,8 @@ public final class RecordSelection {
   final BlockHeader opening;
   final ChoiceVector column;
   final ChoiceVector lateColumn;
-  final List<Reference> records;
-  final List<Reference> lateRecords;
-
-  /** One record of a block. */
-  record Reference(RecordedBlock block, int recordIndex) {
-    RangeRecord record() {
-      return block.records().get(recordIndex);
-    }
-
-    EpochRecord toEpochRecord() {
-      return new EpochRecord(block.header().epoch(), record());
-    }
-  }
+  final List<EncodedRecord> records;
+  final List<EncodedRecord> lateRecords;
 
   RecordSelection(
       SignedProposal proposal,
@@ -35,8 +22,8 @@ public final class RecordSelection {
       BlockHeader opening,
       ChoiceVector column,
       ChoiceVector lateColumn,
-      List<Reference> records,
-      List<Reference> lateRecords) {
+      List<EncodedRecord> records,
+      List<EncodedRecord> lateRecords) {
     this.proposal = proposal;
     this.entry = entry;
     this.opening = opening;

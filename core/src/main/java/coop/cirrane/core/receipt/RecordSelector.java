@@ -134,8 +134,8 @@ public final class RecordSelector {
   private static final class Counter {
     final ChoiceVector.Builder column;
     final ChoiceVector.Builder lateColumn;
-    final List<RecordSelection.Reference> records = new ArrayList<>();
-    final List<RecordSelection.Reference> lateRecords = new ArrayList<>();
+    final List<EncodedRecord> records = new ArrayList<>();
+    final List<EncodedRecord> lateRecords = new ArrayList<>();
     private final WeightEpoch weights;
     private final boolean addsLateRecords;
     private final boolean[] hasBallot;
@@ -183,7 +183,7 @@ public final class RecordSelector {
         }
       }
       if (blankCount < previousBlankCount) {
-        (isCounted ? records : lateRecords).add(new RecordSelection.Reference(block, recordIndex));
+        (isCounted ? records : lateRecords).add(block.getRecord(recordIndex));
       }
     }
   }

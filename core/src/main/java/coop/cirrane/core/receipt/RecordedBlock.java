@@ -1,31 +1,45 @@
 package coop.cirrane.core.receipt;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Suppliers;
+import com.google.common.primitives.Ints;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.evidence.EpochRecord;
 import coop.cirrane.core.range.ChoiceWords;
 import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.core.range.RangeRecord;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.LongToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The records of one final block, prepared for {@link RecordSelector}. A node keeps it while it
- * serves the receipts of the block's proposals. Thread-safe.
+ * The records of one final block, encoded, and their ballots indexed by proposal number for {@link
+ * RecordSelector}. Immutable.
  */
 public final class RecordedBlock {
-  /** The index covers the highest words only: 65,536 numbers, or 20 s of the peak. */
-  private static final int MAX_INDEXED_WORD_COUNT = 2_048;
+  /** An {@link EncodedRecord}, its array's header and its signers' array, without their content. */
+  private static final int RECORD_OVERHEAD_BYTES = 88;
 
   private final BlockHeader header;
-  private final List<RangeRecord> records;
-  private final int[][] signerIndexes;
-  private final long[] anchorHeights;
-  private final Supplier<WordIndex> wordIndex;
+  private final NumberSet numbers;
+
+  /** This and the following array have null for a record without a ballot on {@link #numbers}. */
+  private final @Nullable EncodedRecord[] records;
+
+  private final int[] @Nullable [] signerIndexes;
+
+  /** The words of a slot of {@link #numbers} lie from its start to the next one's. */
+  private final int[] starts;
+
+  private final long[] words;
+  private final char[] recordIndexes;
+  private final int byteCount;
 
   /** Receives the ballots of a block on one number, and returns whether it needs more. */
   @FunctionalInterface
@@ -33,99 +47,131 @@ public final class RecordedBlock {
     boolean visitBallot(int recordIndex, Choice choice);
   }
 
-  /** The words of all records by word index: those of one lie from its start to the next one's. */
-  private static final class WordIndex {
-    final long firstWordIndex;
-    final int[] starts;
-    final long[] words;
-    final int[] recordIndexes;
-
-    WordIndex(List<RangeRecord> records) {
-      long lowest = Long.MAX_VALUE;
-      long end = 0;
-      for (RangeRecord record : records) {
-        RangeChoices choices = record.choices();
-        lowest = Math.min(lowest, choices.getWordIndex(0));
-        end = Math.max(end, choices.getWordIndex(choices.wordCount() - 1) + 1);
-      }
-      firstWordIndex = Math.clamp(lowest, end - MAX_INDEXED_WORD_COUNT, end);
-      starts = new int[(int) (end - firstWordIndex) + 1];
-      for (RangeRecord record : records) {
-        RangeChoices choices = record.choices();
-        for (int item = choices.findListIndex(firstWordIndex); item < choices.wordCount(); item++) {
-          starts[(int) (choices.getWordIndex(item) - firstWordIndex) + 1]++;
-        }
-      }
-      for (int offset = 1; offset < starts.length; offset++) {
-        starts[offset] += starts[offset - 1];
-      }
-      words = new long[starts[starts.length - 1]];
-      recordIndexes = new int[words.length];
-      int[] nextSlots = starts.clone();
-      for (int recordIndex = 0; recordIndex < records.size(); recordIndex++) {
-        RangeChoices choices = records.get(recordIndex).choices();
-        for (int item = choices.findListIndex(firstWordIndex); item < choices.wordCount(); item++) {
-          int slot = nextSlots[(int) (choices.getWordIndex(item) - firstWordIndex)]++;
-          words[slot] = choices.getWord(item);
-          recordIndexes[slot] = recordIndex;
-        }
-      }
-    }
-  }
-
   /**
    * @param snapshot that of the block's epoch
-   * @param records all of the block's records, in order
+   * @param allRecords all of the block's records, in order
    */
-  public RecordedBlock(BlockHeader header, Snapshot snapshot, List<RangeRecord> records) {
+  public RecordedBlock(BlockHeader header, Snapshot snapshot, List<RangeRecord> allRecords) {
+    this(header, snapshot, allRecords, NumberSet.coverRecords(allRecords));
+  }
+
+  /** Keeps only the ballots on {@code numbers}, and the records that hold them. */
+  public RecordedBlock(
+      BlockHeader header, Snapshot snapshot, List<RangeRecord> allRecords, NumberSet numbers) {
     checkArgument(
         header.snapshotHash().equals(snapshot.hash()),
         "snapshot must be that of epoch %s",
         header.epoch());
+    checkArgument(
+        allRecords.size() <= Character.MAX_VALUE,
+        "a block has at most 65535 records, got %s",
+        allRecords.size());
     this.header = header;
-    this.records = List.copyOf(records);
-    wordIndex = Suppliers.memoize(() -> new WordIndex(this.records));
-    anchorHeights = records.stream().mapToLong(record -> record.anchor().height()).toArray();
-    signerIndexes = new int[records.size()][];
-    Arrays.setAll(signerIndexes, item -> records.get(item).attestation().listNodeIndexes(snapshot));
+    this.numbers = numbers;
+    starts = new int[numbers.wordIndexes.length + 1];
+    int[] slots = findSlots(allRecords, numbers);
+    for (int slot : slots) {
+      if (slot >= 0) {
+        starts[slot + 1]++;
+      }
+    }
+    for (int slot = 1; slot < starts.length; slot++) {
+      starts[slot] += starts[slot - 1];
+    }
+    words = new long[starts[starts.length - 1]];
+    recordIndexes = new char[words.length];
+    boolean[] isNeeded = new boolean[allRecords.size()];
+    int[] nextOffsets = starts.clone();
+    for (int recordIndex = 0, position = 0; recordIndex < isNeeded.length; recordIndex++) {
+      RangeChoices choices = allRecords.get(recordIndex).choices();
+      for (int item = 0; item < choices.wordCount(); item++) {
+        int slot = slots[position++];
+        if (slot >= 0) {
+          isNeeded[recordIndex] = true;
+          words[nextOffsets[slot]] =
+              ChoiceWords.selectChoices(choices.getWord(item), numbers.marks[slot]);
+          recordIndexes[nextOffsets[slot]++] = (char) recordIndex;
+        }
+      }
+    }
+
+    records = new EncodedRecord[allRecords.size()];
+    signerIndexes = new int[records.length][];
+    ByteWriter buffer = new ByteWriter();
+    long size = 10L * words.length + 20L * starts.length + 8L * records.length;
+    for (int index = 0; index < records.length; index++) {
+      if (isNeeded[index]) {
+        var record = new EncodedRecord(header, index, allRecords.get(index), buffer);
+        int[] signers = allRecords.get(index).attestation().listNodeIndexes(snapshot);
+        records[index] = record;
+        signerIndexes[index] = signers;
+        size += RECORD_OVERHEAD_BYTES + record.encoding.length + 4L * signers.length;
+      }
+    }
+    byteCount = Ints.saturatedCast(size);
   }
 
-  BlockHeader header() {
+  /** Returns the slot of each word of each record, or -1 if it has no ballot on {@code numbers}. */
+  private static int[] findSlots(List<RangeRecord> records, NumberSet numbers) {
+    LongToIntFunction findSlot = numbers.createSlotFinder();
+    int[] slots = new int[records.stream().mapToInt(record -> record.choices().wordCount()).sum()];
+    int position = 0;
+    for (RangeRecord record : records) {
+      RangeChoices choices = record.choices();
+      for (int item = 0; item < choices.wordCount(); item++) {
+        int slot = findSlot.applyAsInt(choices.getWordIndex(item));
+        slots[position++] =
+            slot >= 0 && ChoiceWords.selectChoices(choices.getWord(item), numbers.marks[slot]) != 0
+                ? slot
+                : -1;
+      }
+    }
+    return slots;
+  }
+
+  public BlockHeader header() {
     return header;
   }
 
-  List<RangeRecord> records() {
-    return records;
+  /** Returns about its size in memory. */
+  public int getByteCount() {
+    return byteCount;
   }
 
-  long getAnchorHeight(int recordIndex) {
-    return anchorHeights[recordIndex];
+  /** Returns the records of one node of the block's epoch with a ballot on {@code number}. */
+  public List<EpochRecord> listRecords(long number, int nodeIndex) {
+    List<EpochRecord> found = new ArrayList<>();
+    visitBallots(
+        number,
+        (recordIndex, _) -> {
+          if (Ints.contains(getSignerIndexes(recordIndex), nodeIndex)) {
+            found.add(getRecord(recordIndex).decode());
+          }
+          return true;
+        });
+    return found;
+  }
+
+  EncodedRecord getRecord(int recordIndex) {
+    return requireNonNull(records[recordIndex]);
   }
 
   int[] getSignerIndexes(int recordIndex) {
-    return signerIndexes[recordIndex];
+    return requireNonNull(signerIndexes[recordIndex]);
   }
 
   /** Visits the records with a ballot on {@code number}, in order. */
   void visitBallots(long number, BallotVisitor visitor) {
-    WordIndex index = wordIndex.get();
-    long offset = ChoiceWords.getWordIndex(number) - index.firstWordIndex;
-    if (offset < 0) {
-      for (int recordIndex = 0; recordIndex < records.size(); recordIndex++) {
-        Choice choice = records.get(recordIndex).choices().get(number);
-        if (choice != Choice.BLANK && !visitor.visitBallot(recordIndex, choice)) {
-          return;
-        }
-      }
-    } else if (offset < index.starts.length - 1) {
-      long mask = 3 * ChoiceWords.getMark(number);
-      for (int slot = index.starts[(int) offset]; slot < index.starts[(int) offset + 1]; slot++) {
-        long word = index.words[slot];
-        if ((word & mask) != 0
-            && !visitor.visitBallot(
-                index.recordIndexes[slot], ChoiceWords.getChoice(word, number))) {
-          return;
-        }
+    int slot = Arrays.binarySearch(numbers.wordIndexes, ChoiceWords.getWordIndex(number));
+    if (slot < 0) {
+      return;
+    }
+    long mask = 3 * ChoiceWords.getMark(number);
+    for (int offset = starts[slot]; offset < starts[slot + 1]; offset++) {
+      long word = words[offset];
+      if ((word & mask) != 0
+          && !visitor.visitBallot(recordIndexes[offset], ChoiceWords.getChoice(word, number))) {
+        return;
       }
     }
   }

@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.epoch.Snapshot;
-import coop.cirrane.core.range.RangeRecord;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -30,14 +29,23 @@ final class SentValues {
   /** The values that one bundle added. */
   private record Generation(long timeMs, long endId, long size) {}
 
-  /** The IDs of one block's records. */
+  /** The IDs of one block's records, by their index in the block. */
   private static final class RecordIds {
-    final long[] ids;
+    private long[] ids = new long[0];
     long highestId = ABSENT;
 
-    RecordIds(int recordCount) {
-      ids = new long[recordCount];
-      Arrays.fill(ids, ABSENT);
+    long getId(int index) {
+      return index < ids.length ? ids[index] : ABSENT;
+    }
+
+    void putId(int index, long id) {
+      if (index >= ids.length) {
+        int oldLength = ids.length;
+        ids = Arrays.copyOf(ids, index + 1 + oldLength / 2);
+        Arrays.fill(ids, oldLength, ids.length, ABSENT);
+      }
+      ids[index] = id;
+      highestId = id;
     }
   }
 
@@ -126,33 +134,28 @@ final class SentValues {
   }
 
   /** Like {@link #addHeader}, for records in chain order. Sets their indexes in {@code indexes}. */
-  void addRecords(List<RecordSelection.Reference> references, long headEpoch, BitSet indexes) {
-    for (int offset = 0; offset < references.size(); ) {
-      RecordedBlock block = references.get(offset).block();
-      RecordIds known =
-          recordIdsByHeight.computeIfAbsent(
-              block.header().height(), _ -> new RecordIds(block.records().size()));
-      for (; offset < references.size() && references.get(offset).block() == block; offset++) {
-        int recordIndex = references.get(offset).recordIndex();
-        if (known.ids[recordIndex] < firstId) {
-          known.highestId =
-              addRecord(block.records().get(recordIndex), headEpoch - block.header().epoch());
-          known.ids[recordIndex] = known.highestId;
+  void addRecords(List<EncodedRecord> records, long headEpoch, BitSet indexes) {
+    for (int offset = 0; offset < records.size(); ) {
+      long height = records.get(offset).height;
+      RecordIds known = recordIdsByHeight.computeIfAbsent(height, _ -> new RecordIds());
+      for (; offset < records.size() && records.get(offset).height == height; offset++) {
+        EncodedRecord record = records.get(offset);
+        if (known.getId(record.index) < firstId) {
+          known.putId(record.index, addRecord(record, headEpoch));
         }
-        indexes.set((int) (known.ids[recordIndex] - firstId));
+        indexes.set((int) (known.getId(record.index) - firstId));
       }
     }
   }
 
-  private long addRecord(RangeRecord record, long epochGap) {
-    int anchorIndex = addHeader(record.anchor().height());
+  private long addRecord(EncodedRecord record, long headEpoch) {
+    int anchorIndex = addHeader(record.anchor.height());
     newValues
         .writeByte(SharedTable.RECORD_TAG)
-        .writeCount(Math.toIntExact(epochGap))
+        .writeCount(Math.toIntExact(headEpoch - record.epoch))
         .writeCount(anchorIndex)
-        .write(record.choices())
-        .write(record.attestation());
-    return allocateId(SharedTable.getSize(record.choices()));
+        .writeFixed(record.encoding);
+    return allocateId(record.tableSize);
   }
 
   private long allocateId(int size) {

@@ -46,6 +46,14 @@ final class SharedRecord {
     return new EpochRecord(epochNumber, toRecord());
   }
 
+  int hashSignature() {
+    return attestation.hashCode();
+  }
+
+  boolean hasContentOf(SharedRecord other) {
+    return toEpochRecord().equals(other.toEpochRecord());
+  }
+
   boolean isVerifiedIn(Epoch epoch) {
     return epoch.equals(verifiedEpoch);
   }

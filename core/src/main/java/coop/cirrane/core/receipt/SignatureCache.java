@@ -1,28 +1,26 @@
 package coop.cirrane.core.receipt;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Suppliers;
-import com.google.common.util.concurrent.Futures;
+import com.google.common.collect.Lists;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.receipt.FingerprintSet.Fingerprint;
 import java.security.SecureRandom;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.StreamSupport;
 
 /**
  * Remembers valid ballot signatures. Threads that verify the same ballots share the work: each runs
- * the checks that no thread has started, and then waits for the others.
+ * the checks that no other thread has taken, and then waits for the others.
  */
 final class SignatureCache {
   /**
@@ -31,11 +29,11 @@ final class SignatureCache {
    */
   private static final int MIN_REMEMBERED_COUNT = 1 << 19;
 
-  /** So many checks take over a millisecond, and use the common pool too. */
-  private static final int MIN_PARALLEL_COUNT = 32;
+  /** A scheme can check a list faster than its items. Several lists use the common pool too. */
+  private static final int CHUNK_SIZE = 32;
 
   private final FingerprintSet validChecks = new FingerprintSet(MIN_REMEMBERED_COUNT);
-  private final Map<Fingerprint, FutureTask<Boolean>> sharedChecks = new ConcurrentHashMap<>();
+  private final Map<Fingerprint, CompletableFuture<Void>> runningChecks = new ConcurrentHashMap<>();
 
   /** Secret, so that nobody can search for two checks with one fingerprint. */
   private final Supplier<byte[]> salt = Suppliers.memoize(SignatureCache::createSalt);
@@ -46,60 +44,62 @@ final class SignatureCache {
     return bytes;
   }
 
+  private record Check<T>(Fingerprint fingerprint, T item) {}
+
   /**
-   * Returns whether {@code isValid} holds for all items.
+   * Returns whether all items are valid.
    *
    * @param writeInputs writes all that the result for an item depends on, starting with a hash that
    *     names the kind of signature and the keys
+   * @param areValid returns whether each item of a list is valid
    */
   <T> boolean verifyAll(
-      List<T> items, BiConsumer<T, ByteWriter> writeInputs, Predicate<T> isValid) {
+      List<T> items, BiConsumer<T, ByteWriter> writeInputs, Predicate<List<T>> areValid) {
     ByteWriter buffer = new ByteWriter();
-    Map<Fingerprint, FutureTask<Boolean>> checks = new LinkedHashMap<>();
+    CompletableFuture<Void> ownEnd = new CompletableFuture<>();
+    Set<CompletableFuture<Void>> awaitedEnds = new HashSet<>();
+    List<Check<T>> ownChecks = new ArrayList<>();
+    List<Check<T>> awaitedChecks = new ArrayList<>();
     try {
       for (T item : items) {
         writeInputs.accept(item, buffer.clear().writeFixed(salt.get()));
         Digest hash = buffer.toDigest();
-        Fingerprint fingerprint = new Fingerprint(hash.word0(), hash.word1());
-        if (!validChecks.contains(fingerprint)) {
-          checks.put(
-              fingerprint,
-              sharedChecks.computeIfAbsent(
-                  fingerprint, _ -> createCheck(fingerprint, () -> isValid.test(item))));
+        var check = new Check<>(new Fingerprint(hash.word0(), hash.word1()), item);
+        if (!validChecks.contains(check.fingerprint)) {
+          CompletableFuture<Void> end = runningChecks.putIfAbsent(check.fingerprint, ownEnd);
+          if (end == null) {
+            ownChecks.add(check);
+          } else {
+            awaitedChecks.add(check);
+            awaitedEnds.add(end);
+          }
         }
       }
-      return runChecks(List.copyOf(checks.values()));
+      if (!runChecks(ownChecks, areValid)) {
+        return false;
+      }
     } finally {
-      checks.forEach(sharedChecks::remove);
+      ownChecks.forEach(check -> runningChecks.remove(check.fingerprint));
+      ownEnd.complete(null);
     }
+    awaitedEnds.forEach(CompletableFuture::join);
+    // Another thread can have stopped at an invalid item that is not among these.
+    return runChecks(awaitedChecks, areValid);
   }
 
-  private FutureTask<Boolean> createCheck(Fingerprint fingerprint, BooleanSupplier check) {
-    return new FutureTask<>(
-        () -> {
-          if (validChecks.contains(fingerprint)) {
-            return true;
-          }
-          boolean isValid = check.getAsBoolean();
-          if (isValid) {
-            validChecks.add(fingerprint);
-          }
-          return isValid;
-        });
-  }
-
-  /** Stops at the first failure. */
-  private static boolean runChecks(List<FutureTask<Boolean>> checks) {
-    return StreamSupport.stream(checks.spliterator(), checks.size() >= MIN_PARALLEL_COUNT)
-            .allMatch(
-                check -> {
-                  check.run(); // It returns at once if another thread has started the check.
-                  return !check.isDone() || awaitResult(check);
-                })
-        && checks.stream().allMatch(SignatureCache::awaitResult);
-  }
-
-  private static boolean awaitResult(Future<Boolean> task) {
-    return requireNonNull(Futures.getUnchecked(task));
+  /** Skips the checks that are known to be valid, and stops at the first failure. */
+  private <T> boolean runChecks(List<Check<T>> checks, Predicate<List<T>> areValid) {
+    List<Check<T>> unknown =
+        checks.stream().filter(check -> !validChecks.contains(check.fingerprint)).toList();
+    return StreamSupport.stream(
+            Lists.partition(unknown, CHUNK_SIZE).spliterator(), unknown.size() > CHUNK_SIZE)
+        .allMatch(
+            chunk -> {
+              boolean isValid = areValid.test(Lists.transform(chunk, Check::item));
+              if (isValid) {
+                chunk.forEach(check -> validChecks.add(check.fingerprint));
+              }
+              return isValid;
+            });
   }
 }

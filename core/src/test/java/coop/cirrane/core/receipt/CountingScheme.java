@@ -2,6 +2,7 @@ package coop.cirrane.core.receipt;
 
 import coop.cirrane.crypto.BlsPublicKey;
 import coop.cirrane.crypto.BlsSignature;
+import coop.cirrane.crypto.Ed25519Check;
 import coop.cirrane.crypto.Ed25519PublicKey;
 import coop.cirrane.crypto.Ed25519Signature;
 import coop.cirrane.crypto.SignatureScheme;
@@ -30,6 +31,15 @@ final class CountingScheme implements SignatureScheme {
     ed25519Count.increment();
     long startNs = System.nanoTime();
     boolean isValid = scheme.verifyEd25519(key, message, signature);
+    addTime(startNs);
+    return isValid;
+  }
+
+  @Override
+  public boolean verifyAllEd25519(List<Ed25519Check> checks) {
+    ed25519Count.add(checks.size());
+    long startNs = System.nanoTime();
+    boolean isValid = scheme.verifyAllEd25519(checks);
     addTime(startNs);
     return isValid;
   }

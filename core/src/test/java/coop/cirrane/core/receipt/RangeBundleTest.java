@@ -119,17 +119,13 @@ class RangeBundleTest {
   @Test
   void sendsAndVerifiesEachRecordOnce() {
     var traffic = new RangeTraffic(chain, RangeTraffic.Pattern.DELAYED, 40, 2);
-    Set<RangeRecord> records = Collections.newSetFromMap(new IdentityHashMap<>());
+    Set<EncodedRecord> records = Collections.newSetFromMap(new IdentityHashMap<>());
     List<List<Entry>> decisionsByBlock = new ArrayList<>();
     int sentCount = 0;
     while (chain.height() < 150) {
       List<Entry> decisions = traffic.commitBlock();
       decisions.forEach(
-          entry ->
-              chain
-                  .selectRecords(selector, entry, false)
-                  .records
-                  .forEach(item -> records.add(item.record())));
+          entry -> chain.selectRecords(selector, entry, false).records.forEach(records::add));
       for (byte[] encoding : writeBundles(decisions)) {
         RangeBundle bundle = reader.readBundle(encoding);
         sentCount += bundle.newRecords.size();
@@ -240,10 +236,7 @@ class RangeBundleTest {
           selector.selectRecords(
               chain.getProposal(number), entries.getLast(), opening, List.of(block), false));
     }
-    long totalSize =
-        130L
-            * 40
-            * SharedTable.getSize(selections.getFirst().records.getFirst().record().choices());
+    long totalSize = 130L * 40 * selections.getFirst().records.getFirst().tableSize;
     assertTrue(totalSize > SharedTable.MAX_SIZE, "totalSize " + totalSize);
 
     List<Entry> received = new ArrayList<>();

@@ -383,14 +383,6 @@ final class RangeChain implements ChainSource {
             selectRecords(new RecordSelector(this), entry, true), signHead(), knownEpoch);
   }
 
-  /** Forgets the word indexes of all blocks. */
-  void resetBlocks() {
-    blocks.replaceAll(
-        block ->
-            new RecordedBlock(
-                block.header(), getSnapshot(block.header().epoch()), block.records()));
-  }
-
   @Override
   public BlockHeader getHeader(long height) {
     return blocks.get((int) height - 1).header();

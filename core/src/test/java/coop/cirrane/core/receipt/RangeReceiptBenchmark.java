@@ -56,7 +56,7 @@ class RangeReceiptBenchmark {
   }
 
   private static String measureStream(RangeChain chain, List<Block> blocks, int stride) {
-    chain.resetBlocks();
+
     var scheme = new CountingScheme(NativeSignatureScheme.INSTANCE);
     var verifier = new ReceiptVerifier(scheme, chain.genesis());
     var selector = new RecordSelector(chain);

@@ -15,12 +15,14 @@ import coop.cirrane.core.receipt.LateBallot;
 import coop.cirrane.core.receipt.LegacyReceipt;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.ReceiptBundle;
+import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.table.KeyValue;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -161,10 +163,13 @@ public interface LedgerArchive {
   ReceiptBundle createBundle(List<Long> ledgerIndexes, Head head, long knownEpoch);
 
   /**
-   * Prepares the ballots of a block that has just been stored for the receipts of the next seconds.
-   * It takes under a millisecond, and saves reading the block again.
+   * Returns a task that keeps in memory what the receipts of subscribed proposals need of a block
+   * that has just been stored. The tasks must run in chain order. One takes about a millisecond,
+   * and a receipt reads the blocks without one from the disk.
+   *
+   * @param isSubscribed is asked about each of the block's proposals, before the call returns
    */
-  void prepareReceipts(long height);
+  Runnable prepareReceipts(ExecutedBlock block, Predicate<Digest> isSubscribed);
 
   /**
    * Returns the receipt of a decision of any rules version, without late ballots. The parameters

@@ -42,7 +42,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * Replays 600 voters at 3,000 proposals a second as a follower, and prints the thread CPU time and
  * the bytes per proposal. Signatures are modelled and not checked, and the store is in memory.
  */
-class EngineBenchmark {
+public class EngineBenchmark {
   private static final int NODE_COUNT = 600;
   private static final int BLOCK_INTERVAL_MS = 80;
   private static final int BATCH_SIZE = 240;
@@ -51,7 +51,7 @@ class EngineBenchmark {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   /** How nodes vote. */
-  enum Pattern {
+  public enum Pattern {
     UNANIMOUS,
     INDEPENDENT,
     /** Answers take 100 ms at the median, and 1 to 5 s more on 30% of the proposals. */
@@ -127,7 +127,7 @@ class EngineBenchmark {
         (THREADS.getCurrentThreadCpuTime() - loadStartNs) / 1_000_000);
   }
 
-  private BlockOutcome commitBlock(EngineChain chain, Pattern pattern, int blockCount) {
+  public BlockOutcome commitBlock(EngineChain chain, Pattern pattern, int blockCount) {
     chain.advanceTime(BLOCK_INTERVAL_MS);
     List<RangeRecord> records = signRecords(chain, pattern, blockCount);
     long firstNumber = chain.getState().nextNumber();

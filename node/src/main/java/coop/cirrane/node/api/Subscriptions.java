@@ -18,14 +18,14 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Tells subscribers when a head covers the decision of a proposal. Thread-safe. */
 final class Subscriptions implements ReplicaListener {
   private static final int MAX_UNCOVERED_ENTRY_COUNT = 65_536;
-  private static final long PREPARATION_NS = 8_000_000_000L;
 
-  /** A node that catches up would otherwise hash every set that it replays. */
-  private static final long MAX_PREPARED_AGE_MS = 3_000;
+  /** Bounds the blocks that wait for the background thread while a node catches up. */
+  private static final int MAX_QUEUED_BLOCK_COUNT = 32;
 
   /** Receives events on any thread, the replica thread included, so it must not block. */
   interface Subscriber {
@@ -38,15 +38,13 @@ final class Subscriptions implements ReplicaListener {
 
   private final LedgerArchive archive;
   private final Executor backgroundThread;
+  private final AtomicInteger queuedBlockCount = new AtomicInteger();
   private final Map<Digest, List<Subscriber>> subscribersById = new ConcurrentHashMap<>();
 
   /** The committed entries that no head covers yet. Only the replica thread uses it. */
   private final List<Entry> uncoveredEntries = new ArrayList<>();
 
   private long notifiedLedgerSize = -1;
-
-  /** Until then, each block's ballots are prepared for a recent subscriber's proofs. */
-  private volatile long preparationEndNs = System.nanoTime();
 
   Subscriptions(LedgerArchive archive, Executor backgroundThread) {
     this.archive = archive;
@@ -55,7 +53,7 @@ final class Subscriptions implements ReplicaListener {
 
   /** The caller then calls {@link #notifyIfDecided}, which covers an earlier decision. */
   void add(Digest proposalId, Subscriber subscriber) {
-    preparationEndNs = System.nanoTime() + PREPARATION_NS;
+
     subscribersById.merge(
         proposalId,
         List.of(subscriber),
@@ -83,11 +81,14 @@ final class Subscriptions implements ReplicaListener {
 
   @Override
   public void onCommitted(ExecutedBlock block, Optional<Head> head) {
-    long height = block.block().header().height();
-    if (!subscribersById.isEmpty()
-        && System.nanoTime() - preparationEndNs < 0
-        && System.currentTimeMillis() - block.state().timestampMs() < MAX_PREPARED_AGE_MS) {
-      backgroundThread.execute(() -> archive.prepareReceipts(height));
+    if (!subscribersById.isEmpty() && queuedBlockCount.get() < MAX_QUEUED_BLOCK_COUNT) {
+      Runnable preparation = archive.prepareReceipts(block, subscribersById::containsKey);
+      queuedBlockCount.incrementAndGet();
+      backgroundThread.execute(
+          () -> {
+            queuedBlockCount.decrementAndGet();
+            preparation.run();
+          });
     }
     if (uncoveredEntries.size() > MAX_UNCOVERED_ENTRY_COUNT) {
       uncoveredEntries.clear();

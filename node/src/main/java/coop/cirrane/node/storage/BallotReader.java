@@ -22,10 +22,6 @@ final class BallotReader {
 
   private final DiskLedgerStore store;
 
-  /** Holds twelve seconds of late answers at the peak. */
-  private final BallotCache recentBallots = new BallotCache(16, true);
-
-  /** Apart from the recent blocks, so that readers of history cannot evict those. */
   private final BallotCache loadedBallots = new BallotCache(8, false);
 
   BallotReader(DiskLedgerStore store) {
@@ -94,16 +90,8 @@ final class BallotReader {
     }
   }
 
-  /** Packs the ballots of a block that has just been stored, while it is still decoded. */
-  void prepareBallots(long height) {
-    store
-        .getBlocks()
-        .findRecent(height)
-        .ifPresent(archived -> recentBallots.addBlock(height, archived.block().getBody(), _ -> {}));
-  }
-
   private void readBallots(long height, Consumer<BlockBallots> reader) {
-    if (!recentBallots.tryRead(height, reader) && !loadedBallots.tryRead(height, reader)) {
+    if (!loadedBallots.tryRead(height, reader)) {
       loadedBallots.addBlock(height, readBody(height), reader);
     }
   }
@@ -116,7 +104,7 @@ final class BallotReader {
   }
 
   void trimCaches() {
-    recentBallots.trim();
+
     loadedBallots.trim();
   }
 }

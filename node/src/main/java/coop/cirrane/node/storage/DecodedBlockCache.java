@@ -1,35 +1,62 @@
 package coop.cirrane.node.storage;
 
+import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.merkle.MerkleTree;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.receipt.ChainSource;
+import coop.cirrane.core.receipt.RecordedBlock;
+import coop.cirrane.ledger.archive.ArchivedBlock;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 
 /**
- * Keeps the blocks that receipts are using, so that each is decoded once, and the last headers. It
- * is empty on a node that serves no receipt, except for the headers. Thread-safe.
+ * Keeps the batches and the records that were last read from stored blocks of rules version 4, and
+ * the last headers. Thread-safe.
  */
 final class DecodedBlockCache {
-  /** Holds the 5 s over which the delayed ballots of 600 nodes at the peak are spread. */
-  static final int MAX_BYTE_COUNT = 64 << 20;
+  /** Holds the 6 s over which the delayed ballots of 600 nodes at the peak are spread. */
+  static final int MAX_RECORD_BYTES = 64 << 20;
 
+  private static final int MAX_BATCH_BYTES = 24 << 20;
   private static final int MAX_HEADER_COUNT = 2_048;
 
+  /** The proposals that one block opened. */
+  record Batch(BlockHeader header, List<SignedProposal> proposals, Supplier<MerkleTree> tree) {
+    int estimateByteCount() {
+      return Ints.saturatedCast(
+          1_000 + proposals.stream().mapToLong(signed -> 512 + signed.byteCount()).sum());
+    }
+  }
+
   private final DiskLedgerStore store;
-  private final Cache<Long, DecodedBlock> blocksByHeight =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumWeight(MAX_BYTE_COUNT)
-          .expireAfterAccess(Duration.ofSeconds(10))
-          .<Long, DecodedBlock>weigher((_, block) -> block.getEstimatedByteCount())
-          .recordStats()
-          .build();
+  private final Cache<Long, RecordedBlock> recordsByHeight =
+      createCache(MAX_RECORD_BYTES, RecordedBlock::getByteCount);
+  private final Cache<Long, Batch> batchesByHeight =
+      createCache(MAX_BATCH_BYTES, Batch::estimateByteCount);
   private final Cache<Long, BlockHeader> headersByHeight =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_HEADER_COUNT).build();
 
   DecodedBlockCache(DiskLedgerStore store) {
     this.store = store;
+  }
+
+  private static <T> Cache<Long, T> createCache(int maxByteCount, ToIntFunction<T> getByteCount) {
+    return CacheBuilder.newBuilder()
+        .concurrencyLevel(1)
+        .maximumWeight(maxByteCount)
+        .expireAfterAccess(Duration.ofSeconds(10))
+        .<Long, T>weigher((_, value) -> getByteCount.applyAsInt(value))
+        .recordStats()
+        .build();
   }
 
   void addHeader(BlockHeader header) {
@@ -46,23 +73,50 @@ final class DecodedBlockCache {
   }
 
   /** Throws {@link HistoryUnavailableException} if the block is not held, or is damaged. */
-  @CanIgnoreReturnValue
-  DecodedBlock getBlock(long height) {
-    DecodedBlock block =
-        store.getManifest().holdsBlock(height) ? blocksByHeight.getIfPresent(height) : null;
-    if (block == null) {
-      block = new DecodedBlock(new EntryReader(store).getBlock(height));
-      blocksByHeight.put(height, block);
-      addHeader(block.getHeader());
+  Batch getBatch(long height) {
+    return getValue(
+        batchesByHeight,
+        height,
+        archived -> {
+          List<SignedProposal> proposals = new ArrayList<>(archived.carriedProposals());
+          proposals.addAll(archived.block().listProposals());
+          return new Batch(
+              archived.header(),
+              proposals,
+              Suppliers.memoize(
+                  () -> new MerkleTree(Lists.transform(proposals, SignedProposal::id))));
+        });
+  }
+
+  /** Throws like {@link #getBatch}. */
+  RecordedBlock getRecords(long height, ChainSource source) {
+    return getValue(
+        recordsByHeight,
+        height,
+        archived ->
+            new RecordedBlock(
+                archived.header(),
+                source.getSnapshot(archived.header().epoch()),
+                archived.listRecords()));
+  }
+
+  private <T> T getValue(Cache<Long, T> cache, long height, Function<ArchivedBlock, T> decode) {
+    T value = store.getManifest().holdsBlock(height) ? cache.getIfPresent(height) : null;
+    if (value == null) {
+      ArchivedBlock archived = new EntryReader(store).getBlock(height);
+      addHeader(archived.header());
+      value = decode.apply(archived);
+      cache.put(height, value);
     }
-    return block;
+    return value;
   }
 
   long getMissCount() {
-    return blocksByHeight.stats().missCount();
+    return recordsByHeight.stats().missCount() + batchesByHeight.stats().missCount();
   }
 
   void removeExpiredBlocks() {
-    blocksByHeight.cleanUp();
+    recordsByHeight.cleanUp();
+    batchesByHeight.cleanUp();
   }
 }

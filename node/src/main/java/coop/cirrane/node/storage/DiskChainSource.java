@@ -51,7 +51,10 @@ record DiskChainSource(DiskLedgerStore store, Ledger ledger) implements ChainSou
 
   @Override
   public MerkleNodeSource getBatchTree(BlockHeader opening) {
-    return store.getDecodedBlocks().getBlock(opening.height()).getBatchTree();
+    PreparedBlocks.Batch prepared = store.getPreparedBlocks().findBatch(opening.height());
+    return prepared != null
+        ? prepared.tree
+        : store.getDecodedBlocks().getBatch(opening.height()).tree().get();
   }
 
   @Override

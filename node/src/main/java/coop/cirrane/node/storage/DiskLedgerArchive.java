@@ -8,6 +8,7 @@ import coop.cirrane.core.api.KeyHistory;
 import coop.cirrane.core.api.KeySchedule;
 import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
@@ -21,6 +22,7 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.LateBallot;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.ReceiptBundle;
+import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.ledger.archive.ArchivedBlock;
@@ -38,6 +40,7 @@ import coop.cirrane.ledger.table.KeyValue;
 import coop.cirrane.node.disk.ScratchWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,6 +51,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 
@@ -430,23 +434,28 @@ final class DiskLedgerArchive implements LedgerArchive {
   }
 
   @Override
-  public void prepareReceipts(long height) {
-    store
-        .getBlocks()
-        .findRecent(height)
-        .ifPresent(
-            archived -> {
-              if (ArchivedBlock.hasBodyOfParts(archived.block())) {
-                store.getDecodedBlocks().getBlock(height);
-              } else {
-                ballotReader.prepareBallots(height);
-              }
-            });
+  public Runnable prepareReceipts(ExecutedBlock executed, Predicate<Digest> isSubscribed) {
+    Block block = executed.block();
+    if (block.header().extension().isEmpty()) {
+      return () -> {};
+    }
+    BitSet positions = new BitSet();
+    List<SignedProposal> proposals = block.listProposals();
+    for (int position = 0; position < proposals.size(); position++) {
+      positions.set(position, isSubscribed.test(proposals.get(position).id()));
+    }
+    // The task must not keep the block's state alive.
+    Snapshot snapshot = executed.epoch().snapshot();
+    List<Entry> entries = executed.entries();
+    return () -> store.getPreparedBlocks().addBlock(block, snapshot, entries, positions);
   }
 
   void trimCaches() {
     ballotReader.trimCaches();
     store.getDecodedBlocks().removeExpiredBlocks();
+    findLatestHead()
+        .ifPresent(
+            head -> store.getPreparedBlocks().removeUnusedBlocks(head.header().timestampMs()));
   }
 
   private BatchProofs getBatchProofs(EntryReader reader, Digest openingHash) {

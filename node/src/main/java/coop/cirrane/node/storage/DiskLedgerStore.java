@@ -64,6 +64,7 @@ public final class DiskLedgerStore implements LedgerStore {
   private final MerkleNodeCache headerLogNodes = new MerkleNodeCache();
   private final RecordIndex recordIndex;
   private final DecodedBlockCache decodedBlocks = new DecodedBlockCache(this);
+  private final PreparedBlocks preparedBlocks = new PreparedBlocks();
   private final BlockIndexer tipIndexer = new BlockIndexer();
   private final BlockIndexer backfillIndexer = new BlockIndexer();
   private final SegmentLog.Appender tipAppender;
@@ -548,6 +549,10 @@ public final class DiskLedgerStore implements LedgerStore {
 
   DecodedBlockCache getDecodedBlocks() {
     return decodedBlocks;
+  }
+
+  PreparedBlocks getPreparedBlocks() {
+    return preparedBlocks;
   }
 
   /** Throws the failure of an earlier write, if there was one. */

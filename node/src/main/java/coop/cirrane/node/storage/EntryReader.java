@@ -151,7 +151,7 @@ final class EntryReader implements MerkleNodeSource {
     if (page == null || page.firstNumber() != number - decision.position()) {
       page = store.getOpening(number);
     }
-    return store.getDecodedBlocks().getBlock(page.height()).getProposal(decision.position());
+    return store.getDecodedBlocks().getBatch(page.height()).proposals().get(decision.position());
   }
 
   /** Throws {@link IllegalArgumentException} unless {@code head} has a root of this ledger. */

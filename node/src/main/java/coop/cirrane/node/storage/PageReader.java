@@ -5,10 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
-import com.google.common.primitives.Ints;
-import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Entry;
-import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.evidence.EpochRecord;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.ChainSource;
@@ -16,7 +13,6 @@ import coop.cirrane.core.receipt.RecordSelection;
 import coop.cirrane.core.receipt.RecordSelector;
 import coop.cirrane.core.receipt.RecordedBlock;
 import coop.cirrane.node.storage.RecordIndex.Opening;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -34,25 +30,17 @@ final class PageReader {
   private final ChainSource source;
   private final long lastHeight;
   private final NavigableMap<Long, PageBlocks> pagesByLastNumber = new TreeMap<>();
-  private final Map<Long, RecordedBlock> blocksByHeight = new HashMap<>();
-  private long heldByteCount;
 
   /**
    * @param endHeight the first height that was not held at the search, or the one after {@link
    *     #lastHeight}
    */
-  private record PageBlocks(
-      Opening opening, DecodedBlock openingBlock, List<Long> heights, long endHeight) {}
+  private record PageBlocks(Opening opening, List<Long> heights, long endHeight) {}
 
   PageReader(DiskLedgerStore store, ChainSource source, long lastHeight) {
     this.store = store;
     this.source = source;
     this.lastHeight = lastHeight;
-  }
-
-  /** Returns about the memory of the blocks that this reader and its selections refer to. */
-  long getHeldByteCount() {
-    return heldByteCount;
   }
 
   RecordSelection selectRecords(RecordSelector selector, Entry entry, boolean addsLateRecords) {
@@ -62,12 +50,27 @@ final class PageReader {
         entry.index());
     Entry.Decision decision = (Entry.Decision) entry.content();
     PageBlocks page = getPage(decision.count().orElseThrow().proposalNumber());
-    SignedProposal proposal = page.openingBlock.getProposal(decision.position());
+    PreparedBlocks.Batch prepared =
+        addsLateRecords ? null : store.getPreparedBlocks().findBatch(page.opening.height());
+    SignedProposal subscribed =
+        prepared == null ? null : prepared.findProposal(decision.position());
+    if (prepared != null && subscribed != null) {
+      return selector.selectRecords(
+          subscribed,
+          entry,
+          prepared.header,
+          () ->
+              Iterators.transform(
+                  iterateHeights(page, subscribed), height -> getPreparedRecords(height, prepared)),
+          false);
+    }
+    DecodedBlockCache.Batch batch = store.getDecodedBlocks().getBatch(page.opening.height());
+    SignedProposal proposal = batch.proposals().get(decision.position());
     return selector.selectRecords(
         proposal,
         entry,
-        page.openingBlock.getHeader(),
-        () -> Iterators.transform(iterateHeights(page, proposal), this::getRecordedBlock),
+        batch.header(),
+        () -> Iterators.transform(iterateHeights(page, proposal), this::getRecords),
         addsLateRecords);
   }
 
@@ -75,20 +78,21 @@ final class PageReader {
   Stream<EpochRecord> streamRecords(long number, int voterNumber) {
     PageBlocks page = getPage(number);
     SignedProposal proposal =
-        page.openingBlock.getProposal((int) (number - page.opening.firstNumber()));
+        store
+            .getDecodedBlocks()
+            .getBatch(page.opening.height())
+            .proposals()
+            .get((int) (number - page.opening.firstNumber()));
     return Streams.stream(iterateHeights(page, proposal))
-        .map(store.getDecodedBlocks()::getBlock)
-        .takeWhile(block -> block.getHeader().timestampMs() <= proposal.proposal().deadlineMs())
-        .flatMap(block -> streamRecords(block, number, voterNumber));
-  }
-
-  private Stream<EpochRecord> streamRecords(DecodedBlock block, long number, int voterNumber) {
-    Snapshot snapshot = source.getSnapshot(block.getHeader().epoch());
-    int nodeIndex = snapshot.indexOfVoter(voterNumber);
-    return block.getRecords().stream()
-        .filter(record -> record.choices().get(number) != Choice.BLANK)
-        .filter(record -> Ints.contains(record.attestation().listNodeIndexes(snapshot), nodeIndex))
-        .map(record -> new EpochRecord(snapshot.epoch(), record));
+        .map(this::getRecords)
+        .takeWhile(block -> block.header().timestampMs() <= proposal.proposal().deadlineMs())
+        .flatMap(
+            block ->
+                block
+                    .listRecords(
+                        number,
+                        source.getSnapshot(block.header().epoch()).indexOfVoter(voterNumber))
+                    .stream());
   }
 
   private PageBlocks getPage(long number) {
@@ -99,7 +103,7 @@ final class PageReader {
     Opening opening = store.getOpening(number);
     // The manifest comes first, since a backfill writes a block's rows before it.
     Manifest manifest = store.getManifest();
-    DecodedBlock openingBlock = store.getDecodedBlocks().getBlock(opening.height());
+
     long heldHeight =
         opening.height() > manifest.getLastMissing().height()
             ? lastHeight
@@ -108,8 +112,8 @@ final class PageReader {
     if (!store.getManifest().holdsBlock(opening.height())) {
       throw EntryReader.createMissingBlockError(opening.height());
     }
-    heldByteCount += openingBlock.getEstimatedByteCount();
-    PageBlocks page = new PageBlocks(opening, openingBlock, heights, heldHeight + 1);
+
+    PageBlocks page = new PageBlocks(opening, heights, heldHeight + 1);
     pagesByLastNumber.put(opening.lastNumber(), page);
     return page;
   }
@@ -133,14 +137,12 @@ final class PageReader {
     };
   }
 
-  private RecordedBlock getRecordedBlock(long height) {
-    RecordedBlock block = blocksByHeight.get(height);
-    if (block == null) {
-      DecodedBlock decoded = store.getDecodedBlocks().getBlock(height);
-      block = decoded.getRecordedBlock(source::getSnapshot);
-      blocksByHeight.put(height, block);
-      heldByteCount += decoded.getEstimatedByteCount();
-    }
-    return block;
+  private RecordedBlock getPreparedRecords(long height, PreparedBlocks.Batch batch) {
+    RecordedBlock block = store.getPreparedBlocks().findRecords(height, batch);
+    return block != null ? block : getRecords(height);
+  }
+
+  private RecordedBlock getRecords(long height) {
+    return store.getDecodedBlocks().getRecords(height, source);
   }
 }

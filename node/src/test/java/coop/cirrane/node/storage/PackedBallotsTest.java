@@ -100,7 +100,7 @@ class PackedBallotsTest {
       LedgerArchive archive = storage.getArchive();
       TestChain chain = new TestChain(network, storage.getStore());
       for (int count = 0; count < 30; count++) {
-        archive.prepareReceipts(commitRandomBlock(chain, random).block().header().height());
+        var _ = commitRandomBlock(chain, random);
       }
       Head head = archive.findLatestHead().orElseThrow();
       assertTrue(head.header().ledgerSize() > 500, "entries: " + head.header().ledgerSize());

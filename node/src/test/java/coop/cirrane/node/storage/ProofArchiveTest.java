@@ -15,12 +15,17 @@ import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.CodecAssertions;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.evidence.EpochRecord;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.receipt.BundleReader;
+import coop.cirrane.core.receipt.ReceiptVerifier;
+import coop.cirrane.core.receipt.VerifiedReceipt;
 import coop.cirrane.ledger.DecidedProposal;
+import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.ledger.archive.BundleStream;
 import coop.cirrane.ledger.archive.Contradiction;
@@ -43,12 +48,14 @@ import java.util.TreeSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The entries, values and proofs of rules version 4 on the real store. */
 class ProofArchiveTest {
@@ -121,23 +128,39 @@ class ProofArchiveTest {
     }
   }
 
-  @Test
-  void decodesEachBlockOnceForAllReceipts() throws IOException {
+  @ParameterizedTest(name = "subscribedPercent={0}")
+  @ValueSource(ints = {0, 30, 100})
+  void decodesEachBlockOnceForAllReceiptsAndNoneForSubscribedOnes(int subscribedPercent)
+      throws IOException {
     RandomLedger ledger = RandomLedger.create(4, 100);
+    Predicate<Digest> isSubscribed = id -> Math.floorMod(id.word0(), 100) < subscribedPercent;
+    TestNetwork network = ledger.getChain().network();
+    var verifier = new ReceiptVerifier(network.scheme(), network.genesis());
+    BundleReader reader = verifier.createBundleReader();
     try (LedgerStorage storage = ledger.openStorage(directory)) {
+      LedgerArchive archive = storage.getArchive();
       DecodedBlockCache cache = storage.getStore().getDecodedBlocks();
-      BundleStream stream = storage.getArchive().openBundleStream(UnaryOperator.identity());
+      BundleStream stream = archive.openBundleStream(UnaryOperator.identity());
       for (BlockOutcome outcome : ledger.getChain().listOutcomes()) {
         ledger.copyBlocks(storage.getLedger(), outcome.state().height());
-        storage.getArchive().prepareReceipts(outcome.state().height());
-        Head head = storage.getArchive().findLatestHead().orElseThrow();
+        archive.prepareReceipts(outcome, isSubscribed).run();
+        Head head = archive.findLatestHead().orElseThrow();
         for (DecidedProposal decided : outcome.decisions()) {
-          var _ = stream.writeBundle(new TreeSet<>(List.of(decided.entry().index())), head, 0);
+          long missCount = cache.getMissCount();
+          byte[] bundle =
+              stream.writeBundle(new TreeSet<>(List.of(decided.entry().index())), head, 0);
+          VerifiedReceipt receipt = verifier.verify(reader.readBundle(bundle)).getFirst();
+          assertEquals(decided.entry(), receipt.entry());
+          assertTrue(
+              !isSubscribed.test(receipt.proposalId()) || cache.getMissCount() == missCount,
+              "entry " + receipt.entry().index());
         }
       }
       // A paused test can see blocks expire, but not once per receipt.
       assertTrue(ledger.getChain().getState().ledgerSize() > 3 * ledger.getHeight());
-      assertTrue(cache.getMissCount() <= 2 * ledger.getHeight(), "" + cache.getMissCount());
+      assertTrue(cache.getMissCount() <= 3 * ledger.getHeight(), "" + cache.getMissCount());
+      storage.getStore().getPreparedBlocks().removeUnusedBlocks(Long.MAX_VALUE);
+      assertEquals(0, storage.getStore().getPreparedBlocks().getByteCount());
     }
   }
 

@@ -173,7 +173,7 @@ class ReplayBenchmark {
     if (DECISIONS_PER_RECEIPT == 0) {
       return;
     }
-    archive.prepareReceipts(committed.head.header().height());
+    archive.prepareReceipts(committed.block, _ -> true).run();
     endStage("prepare_receipts");
     List<Long> indexes =
         committed.block.entries().stream()
