@@ -7,10 +7,8 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.receipt.FingerprintSet.Fingerprint;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -57,7 +55,7 @@ final class SignatureCache {
       List<T> items, BiConsumer<T, ByteWriter> writeInputs, Predicate<List<T>> areValid) {
     ByteWriter buffer = new ByteWriter();
     CompletableFuture<Void> ownEnd = new CompletableFuture<>();
-    Set<CompletableFuture<Void>> awaitedEnds = new HashSet<>();
+    List<CompletableFuture<Void>> awaitedEnds = new ArrayList<>();
     List<Check<T>> ownChecks = new ArrayList<>();
     List<Check<T>> awaitedChecks = new ArrayList<>();
     try {
