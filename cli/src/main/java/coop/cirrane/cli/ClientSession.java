@@ -2,6 +2,7 @@ package coop.cirrane.cli;
 
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.ClientContext;
+import coop.cirrane.client.Freshness;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
@@ -32,6 +33,12 @@ public final class ClientSession implements AutoCloseable {
   private @Nullable Epoch currentEpoch;
 
   public ClientSession(ConnectionOptions options) throws IOException {
+    this(options, false);
+  }
+
+  /** See {@link Freshness#allowsStale}. */
+  public ClientSession(ConnectionOptions options, boolean allowsStale) throws IOException {
+    Freshness freshness = options.getFreshness(allowsStale);
     List<URI> nodeUrls = options.getNodeUrls();
     timeout = options.getTimeout();
     Genesis genesis = options.readGenesis();
@@ -41,6 +48,7 @@ public final class ClientSession implements AutoCloseable {
             1,
             Math.min(4, Runtime.getRuntime().availableProcessors()),
             options.findCaFile().orElse(null));
+    context.setFreshness(freshness);
     remainingTime = startCountdown(timeout);
     client = new CirraneClient(context, nodeUrls);
   }

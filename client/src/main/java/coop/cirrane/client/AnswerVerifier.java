@@ -16,7 +16,6 @@ import coop.cirrane.core.api.ProvenEntry;
 import coop.cirrane.core.api.SubmissionResult;
 import coop.cirrane.core.api.Tally;
 import coop.cirrane.core.api.TallyResponse;
-import coop.cirrane.core.api.ValueResponse;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.ChainSegment;
@@ -26,11 +25,9 @@ import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Domain;
 import coop.cirrane.core.entry.Entry;
-import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.merkle.MerkleHashes;
 import coop.cirrane.core.merkle.MerkleProofs;
-import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.ConsistencyProof;
 import coop.cirrane.core.receipt.Receipt;
@@ -41,14 +38,11 @@ import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.crypto.SignatureScheme;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that a node's answers are authentic and that they answer the question. Thread-safe. */
 final class AnswerVerifier {
   private static final SignatureScheme SCHEME = NativeSignatureScheme.INSTANCE;
-
-  private static final long MAX_CLOCK_SKEW_MS = 2_000;
 
   private final ClientContext context;
   private final ReceiptVerifier verifier;
@@ -91,22 +85,6 @@ final class AnswerVerifier {
         verified.proposalId(),
         proposalId);
     context.recordVerifiedHead(verified.head());
-    return verified;
-  }
-
-  VerifiedReceipt verifyValue(ValueResponse response, String type, String key, OptionalLong atMs) {
-    VerifiedReceipt verified =
-        verifyReceipt(checkSelfContained(response.receipt()), response.receipt().proposal().id());
-    Proposal proposal = verified.proposal().proposal();
-    check(
-        verified.outcome() == Outcome.PASSED && proposal.hasChange(type, key),
-        "the receipt does not set the requested key");
-    // For the present, the allowance covers the difference between the two clocks.
-    check(
-        atMs.isPresent()
-            ? proposal.effectiveMs().orElse(verified.entry().timestampMs()) <= atMs.getAsLong()
-            : proposal.effectiveMs().orElse(0) <= System.currentTimeMillis() + MAX_CLOCK_SKEW_MS,
-        "the value of the receipt is not in force at the requested time");
     return verified;
   }
 

@@ -10,6 +10,7 @@ import coop.cirrane.core.api.ClusterStatus;
 import coop.cirrane.core.api.DryRunResult;
 import coop.cirrane.core.api.EntryList;
 import coop.cirrane.core.api.EpochResponse;
+import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.HeadResponse;
 import coop.cirrane.core.api.KeyHistory;
 import coop.cirrane.core.api.KeyList;
@@ -20,8 +21,8 @@ import coop.cirrane.core.api.OpenProposalList;
 import coop.cirrane.core.api.SubmissionResult;
 import coop.cirrane.core.api.Tally;
 import coop.cirrane.core.api.TallyResponse;
+import coop.cirrane.core.api.TimeRange;
 import coop.cirrane.core.api.Urls;
-import coop.cirrane.core.api.ValueResponse;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.EpochTransition;
@@ -30,13 +31,14 @@ import coop.cirrane.core.block.SegmentVerifier;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
-import coop.cirrane.core.epoch.ProposalType;
-import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.core.reads.HistoryItem;
+import coop.cirrane.core.reads.KeySelection;
+import coop.cirrane.core.reads.ValueResult;
 import coop.cirrane.core.receipt.LateBallot;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.ReceiptVerifier;
@@ -48,6 +50,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -66,9 +69,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CirraneClient implements AutoCloseable {
   private static final Confirmation<HeadResponse> NEWEST_HEAD =
-      Confirmation.selectNewest(
-          Comparator.comparingLong(
-              response -> response.head() == null ? 0 : response.head().header().height()));
+      Confirmation.<HeadResponse>selectNewest(
+              Comparator.comparingLong(
+                  response -> response.head() == null ? 0 : response.head().header().height()))
+          .withRefusalRule(Confirmation.RefusalRule.REJECT);
 
   /** How long a node waits for the answers of its peers. */
   private static final Duration PROBE_TIME = Duration.ofSeconds(1);
@@ -81,6 +85,7 @@ public final class CirraneClient implements AutoCloseable {
       new SegmentVerifier(NativeSignatureScheme.INSTANCE);
   private final AnswerVerifier answers;
   private final PageFetcher pages;
+  private final ValueReads values;
 
   /** Callers repeat withdrawals and evidence, and a node can acknowledge and drop them. */
   private final AtomicInteger nextNodeOffset = new AtomicInteger();
@@ -100,6 +105,7 @@ public final class CirraneClient implements AutoCloseable {
     requests = new RequestExecutor(context, eventLoop, distinctNodes);
     answers = new AnswerVerifier(context);
     pages = new PageFetcher(requests, context, answers, this::getHead, distinctNodes.size());
+    values = new ValueReads(context, requests, this::getTransitions, false);
     tracker =
         new ReceiptTracker(
             context,
@@ -154,7 +160,7 @@ public final class CirraneClient implements AutoCloseable {
    * or fails with NOT_FOUND. Its head is of the entry's epoch, or of a later trusted one.
    */
   public CompletableFuture<VerifiedReceipt> getReceipt(Digest proposalId, Duration timeout) {
-    return requestReceipt(proposalId, false, timeout);
+    return requestReceipt(proposalId, false, false, timeout);
   }
 
   /**
@@ -163,11 +169,11 @@ public final class CirraneClient implements AutoCloseable {
    */
   public CompletableFuture<VerifiedReceipt> getReceiptWithLateBallots(
       Digest proposalId, Duration timeout) {
-    return requestReceipt(proposalId, true, timeout);
+    return requestReceipt(proposalId, true, false, timeout);
   }
 
   private CompletableFuture<VerifiedReceipt> requestReceipt(
-      Digest proposalId, boolean addsLateBallots, Duration timeout) {
+      Digest proposalId, boolean addsLateBallots, boolean isProvedToExist, Duration timeout) {
     long trustedEpoch = context.getVerifier().getTrustedEpochNumber();
     return get(
         new RequestTarget("/v1/proposals/" + proposalId + "/receipt")
@@ -181,7 +187,8 @@ public final class CirraneClient implements AutoCloseable {
               "the receipt's transitions start after epoch %s",
               trustedEpoch);
           return answers.verifyReceipt(receipt, proposalId);
-        });
+        },
+        createRefusalCheck(isProvedToExist));
   }
 
   /**
@@ -210,19 +217,23 @@ public final class CirraneClient implements AutoCloseable {
             context.getVerifierThreads());
   }
 
-  /** Returns the newest head. It is never older than one that this context had verified. */
+  /**
+   * Returns the newest head, which satisfies the context's {@link Freshness}. Unless that allows
+   * stale heads, it is never older than one that the context had verified.
+   */
   public CompletableFuture<HeadResponse> getHead(Duration timeout) {
     return requestHead(NEWEST_HEAD, timeout);
   }
 
   private CompletableFuture<HeadResponse> requestHead(
       Confirmation<HeadResponse> confirmation, Duration timeout) {
-    long minLedgerSize = context.getVerifiedLedgerSize();
+    Freshness freshness = context.getFreshness();
+    long minLedgerSize = freshness.allowsStale() ? 0 : context.getVerifiedLedgerSize();
     return get(
-        createTarget("/v1/head"),
+        freshness.addParameters(createTarget("/v1/head")),
         HeadResponse.class,
         timeout,
-        response -> answers.verifyHead(response, minLedgerSize),
+        response -> freshness.checkResponse(answers.verifyHead(response, minLedgerSize)),
         confirmation);
   }
 
@@ -347,9 +358,15 @@ public final class CirraneClient implements AutoCloseable {
         timeout);
   }
 
+  /** Returns the proved reads of values, which the following methods abbreviate. */
+  public ValueReads getValueReads() {
+    return values;
+  }
+
   /**
-   * Returns the self-contained receipt of the decision whose value for a key is in force now, or
-   * fails with NOT_FOUND. {@link Proposal#findChange} gives the value.
+   * Returns the self-contained receipt of the decision whose value for a key is proved to be in
+   * force now, or fails with NOT_FOUND. {@link Proposal#findChange} gives the value. {@link
+   * ValueReads#readValue} needs no receipt, and so also works at a node that has pruned it.
    */
   public CompletableFuture<VerifiedReceipt> getValue(String type, String key, Duration timeout) {
     return requestValue(type, key, OptionalLong.empty(), timeout);
@@ -363,22 +380,49 @@ public final class CirraneClient implements AutoCloseable {
 
   private CompletableFuture<VerifiedReceipt> requestValue(
       String type, String key, OptionalLong atMs, Duration timeout) {
-    return get(
-        new RequestTarget("/v1/values")
-            .add("type", type)
-            .add("key", key)
-            .add("at_ms", atMs.isPresent() ? atMs.getAsLong() : null),
-        ValueResponse.class,
-        timeout,
-        response -> answers.verifyValue(response, type, key, atMs),
-        Confirmation.<VerifiedReceipt>selectNewest(
-                Comparator.comparingLong(receipt -> receipt.entry().index()))
-            .withRefutation(_ -> !ProposalType.isGovernance(type, RulesVersion.LATEST)));
+    Supplier<Duration> remainingTime = context.getClock().startCountdown(timeout);
+    return unwrapFailure(
+        values
+            .readValue(type, key, atMs, timeout)
+            .thenCompose(read -> getValueReceipt(read.answer(), remainingTime.get())));
+  }
+
+  /** Returns the self-contained receipt that set a proved value, or fails with NOT_FOUND. */
+  public CompletableFuture<VerifiedReceipt> getValueReceipt(ValueResult result, Duration timeout) {
+    Optional<String> absence = result.explainAbsence();
+    if (absence.isPresent()) {
+      return CompletableFuture.failedFuture(new ApiException(ErrorCode.NOT_FOUND, absence.get()));
+    }
+    Supplier<Duration> remainingTime = context.getClock().startCountdown(timeout);
+    long ledgerIndex = result.value().orElseThrow().version().ledgerIndex();
+    CompletableFuture<Digest> proposalId =
+        result
+            .decision()
+            .map(decision -> CompletableFuture.completedFuture(decision.proposalId()))
+            .orElseGet(
+                () ->
+                    listEntries(
+                            new EntryQuery(ledgerIndex, 1, false, null, null, null, null), timeout)
+                        .thenApply(
+                            list ->
+                                ((Entry.Decision) list.entries().getFirst().entry().content())
+                                    .proposalId()));
+    return unwrapFailure(
+        proposalId
+            .thenCompose(id -> requestReceipt(id, false, true, remainingTime.get()))
+            .thenApply(
+                receipt -> {
+                  check(
+                      receipt.entry().index() == ledgerIndex,
+                      "the receipt is not of entry %s",
+                      ledgerIndex);
+                  return receipt;
+                }));
   }
 
   /**
-   * Returns keys and values that a second node or a new entry confirms. {@link #getValue} gives the
-   * receipt of one.
+   * Returns a proved and complete page of keys. Each page has its own head; {@link
+   * ValueReads#readKeys} reads a longer list under one.
    *
    * @param cursor the next cursor of the previous page, or null for the first
    */
@@ -388,26 +432,33 @@ public final class CirraneClient implements AutoCloseable {
       @Nullable String cursor,
       int pageSize,
       Duration timeout) {
-    return requestList(
-        new RequestTarget("/v1/keys")
-            .add("type", type)
-            .add("prefix", prefix)
-            .add("from", cursor)
-            .add("limit", pageSize)
-            .toGet(),
-        KeyList.class,
-        new KeyListRules(type, prefix, cursor, pageSize),
-        timeout);
+    return unwrapFailure(
+        values
+            .readKeys(KeySelection.parse(type, prefix, cursor), pageSize, timeout)
+            .thenApply(read -> read.answer().list()));
   }
 
-  /** Returns the scheduled values of the first keys, confirmed like those of {@link #listKeys}. */
+  /** Returns the proved schedules of the first keys. */
   public CompletableFuture<KeySchedule.Page> getSchedules(
       List<KeySchedule.Key> keys, Duration timeout) {
-    return requestList(
-        HttpTransport.Request.createPost("/v1/schedules?in_force_version=true", keys, false),
-        KeySchedule.Page.class,
-        new ScheduleRules(List.copyOf(keys)),
-        timeout);
+    return values.readSchedules(List.copyOf(keys), timeout);
+  }
+
+  /** Returns the proved versions before {@code endIndex}, and when each is in force. */
+  public CompletableFuture<KeyHistory> getHistory(
+      String type, String key, long endIndex, int pageSize, Duration timeout) {
+    return unwrapFailure(
+        values
+            .readHistory(
+                type, key, new HistoryRange(0, endIndex, TimeRange.ALL, pageSize, true), timeout)
+            .thenApply(
+                read -> {
+                  List<KeyHistory.Version> versions =
+                      read.answer().stream().map(HistoryItem::version).toList();
+                  boolean isLastPage = versions.isEmpty() || versions.getLast().version() == 1;
+                  return new KeyHistory(
+                      versions, isLastPage ? null : versions.getLast().ledgerIndex());
+                }));
   }
 
   private <T> CompletableFuture<T> requestList(
@@ -438,24 +489,6 @@ public final class CirraneClient implements AutoCloseable {
         timeout);
   }
 
-  /**
-   * Returns when the versions before {@code endIndex} are in force. It has no proof, so two nodes
-   * must agree.
-   */
-  public CompletableFuture<KeyHistory> getHistory(
-      String type, String key, long endIndex, int pageSize, Duration timeout) {
-    return get(
-        new RequestTarget("/v1/history")
-            .add("type", type)
-            .add("key", key)
-            .add("before", endIndex)
-            .add("limit", pageSize),
-        KeyHistory.class,
-        timeout,
-        Function.identity(),
-        Confirmation.requireEquality());
-  }
-
   /** Returns the ballots on an open or decided proposal, or fails with NOT_FOUND. */
   public CompletableFuture<Tally> getTally(Digest proposalId, Duration timeout) {
     return requestTally(proposalId, timeout, TallyResponse::tally);
@@ -475,7 +508,7 @@ public final class CirraneClient implements AutoCloseable {
   }
 
   /** Fails with the cause itself, where a dependent future fails with a wrapper. */
-  private static <T> CompletableFuture<T> unwrapFailure(CompletableFuture<T> dependent) {
+  static <T> CompletableFuture<T> unwrapFailure(CompletableFuture<T> dependent) {
     CompletableFuture<T> result = new CompletableFuture<>();
     dependent
         .thenApply(result::complete)

@@ -48,6 +48,8 @@ public final class ClientContext implements AutoCloseable {
   private final NameResolver resolver = new NameResolver(InetAddress::getAllByName);
   private final AtomicLong verifiedLedgerSize = new AtomicLong();
 
+  private volatile Freshness freshness = Freshness.DEFAULT;
+
   /** Uses one I/O thread and one verifier thread. */
   public ClientContext(Genesis genesis) {
     this(new ReceiptVerifier(NativeSignatureScheme.INSTANCE, genesis), 1, 1);
@@ -92,6 +94,15 @@ public final class ClientContext implements AutoCloseable {
 
   public ReceiptVerifier getVerifier() {
     return verifier;
+  }
+
+  public Freshness getFreshness() {
+    return freshness;
+  }
+
+  /** Applies to the later calls of all clients of this context. */
+  public void setFreshness(Freshness newFreshness) {
+    freshness = newFreshness;
   }
 
   /** Returns the clock of all timeouts. */

@@ -96,6 +96,11 @@ record Confirmation<T>(
         isRequired, combine, interpolation, isInferior, refutesRefusal, refusalRule, false);
   }
 
+  Confirmation<T> withRefusalRule(RefusalRule newRule) {
+    return new Confirmation<>(
+        isRequired, combine, interpolation, isInferior, refutesRefusal, newRule, asksAllNodes);
+  }
+
   Confirmation<T> withRefutation(Predicate<T> newRefutesRefusal) {
     return new Confirmation<>(
         isRequired,

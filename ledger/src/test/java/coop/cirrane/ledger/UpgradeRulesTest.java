@@ -14,7 +14,7 @@ import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.ledger.governance.GovernedValues;
+import coop.cirrane.core.reads.SnapshotSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -70,7 +70,7 @@ class UpgradeRulesTest {
     for (TestChain each : List.of(chain, upgraded)) {
       for (String value : List.of("\"text\"", "{\"a\":1,\"a\":2}")) {
         assertTrue(
-            GovernedValues.hasSetting(
+            SnapshotSettings.hasSetting(
                 each.getState().epoch().snapshot(), ProposalType.CHARTER_CHANGE, "key", value));
       }
     }

@@ -145,7 +145,7 @@ final class DryRun {
       cancellations =
           new Cancellations(
               Schedules.fetchSchedules(
-                  session, Schedules.listKeys(proposals), session.getTimeout(), output));
+                  session, Schedules.listKeys(proposals), session.getTimeout()));
       pendingChanges =
           new PendingChanges(
               session.getCurrentEpoch().snapshot(), List.of(), NativeSignatureScheme.INSTANCE);

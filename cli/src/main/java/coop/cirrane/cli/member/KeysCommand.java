@@ -1,18 +1,19 @@
 package coop.cirrane.cli.member;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.collect.Streams;
 import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.ConnectionOptions;
+import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
-import coop.cirrane.cli.Times;
+import coop.cirrane.cli.proof.ValueFormat;
+import coop.cirrane.client.ProvedRead;
 import coop.cirrane.core.api.KeyList;
-import coop.cirrane.core.api.KeySchedule;
+import coop.cirrane.core.reads.KeySelection;
+import coop.cirrane.core.reads.KeyTable;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,10 +23,11 @@ import picocli.CommandLine.Option;
 @Command(
     name = "keys",
     description =
-        "List the keys that start with a prefix, with the values in force and the scheduled ones. `value` proves one.")
+        "List the keys that start with a prefix, with the values in force and the scheduled ones.")
 public final class KeysCommand implements Callable<Integer> {
   @Mixin private Output output;
   @Mixin private ConnectionOptions connection;
+  @Mixin private ReadOptions readOptions;
 
   @Option(names = "--type", paramLabel = "TYPE", description = "Only keys of this type.")
   private @Nullable String type;
@@ -51,71 +53,25 @@ public final class KeysCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (ClientSession session = new ClientSession(connection)) {
-      return PageOptions.printPages(
-          "keys",
-          firstCursor,
-          limit,
-          output,
-          (cursor, pageSize) -> readPage(session, cursor, pageSize));
-    }
-  }
-
-  private PageOptions.Page<String> readPage(ClientSession session, String cursor, int pageSize) {
-    KeyList page =
-        session.call((client, timeout) -> client.listKeys(type, prefix, cursor, pageSize, timeout));
-    return new PageOptions.Page<>(
-        Streams.zip(
-                page.keys().stream(),
-                PageSchedules.fetchSchedules(session, page, output).stream(),
-                (item, schedule) -> List.of(describeKey(item, schedule)))
-            .toList(),
-        page.nextCursor());
-  }
-
-  private ObjectNode describeKey(KeyList.Item item, KeySchedule schedule) {
-    KeyList.Version inForce = item.inForce();
-    ObjectNode row =
-        Output.createObject()
-            .put("type", item.type())
-            .put("key", item.key())
-            .put("version", inForce == null ? null : inForce.version())
-            .put("ledger_index", inForce == null ? null : inForce.ledgerIndex())
-            .put("value", inForce == null ? null : inForce.value());
-    if (!schedule.versions().isEmpty()) {
-      addSchedule(row, schedule);
-    }
-    KeyList.Version latest = item.latest();
-    if (latest != null && (output.isJson() || schedule.versions().isEmpty())) {
-      row.put("latest_version", latest.version())
-          .put(
-              "latest_effective",
-              latest.effectiveMs() == null ? null : Times.formatTime(latest.effectiveMs()))
-          .put("latest_value", latest.value());
-    }
-    return row;
-  }
-
-  private void addSchedule(ObjectNode row, KeySchedule schedule) {
-    if (output.isJson()) {
-      ArrayNode versions = row.putArray("scheduled");
-      for (KeySchedule.Version version : schedule.versions()) {
-        versions
-            .addObject()
-            .put("version", version.version())
-            .put("ledger_index", version.ledgerIndex())
-            .put("effective", Times.formatTime(version.effectiveMs()))
-            .put("value", version.value());
-      }
-    } else {
-      row.put(
-          "scheduled",
-          schedule.versions().stream()
-              .map(version -> version.value() + " from " + Times.formatTime(version.effectiveMs()))
-              .collect(Collectors.joining(", ")));
-    }
-    if (!schedule.isComplete()) {
-      row.put("may_have_others", true);
+    PageOptions.checkLimit(limit);
+    KeySelection selection = KeySelection.parse(type, prefix, firstCursor);
+    boolean savesProof = readOptions.findOutputFile().isPresent();
+    checkArgument(
+        !savesProof || selection.from().isEmpty(),
+        "--output saves a complete list, so it excludes --from");
+    try (ClientSession session = readOptions.openSession(connection)) {
+      ProvedRead<KeyTable> read =
+          readOptions.read(session, (reads, timeout) -> reads.readKeys(selection, limit, timeout));
+      String nextCursor = read.answer().list().nextCursor();
+      checkArgument(
+          !savesProof || nextCursor == null,
+          "--output saves a complete list, and this one has more than %s keys; raise --limit or extend --prefix",
+          limit);
+      readOptions.saveProof(read);
+      ObjectNode result =
+          Output.createObject().set("keys", ValueFormat.listKeys(read.answer(), output));
+      output.printResult(readOptions.addProof(result.put("next_from", nextCursor), read.head()));
+      return ExitCode.SUCCESS;
     }
   }
 }

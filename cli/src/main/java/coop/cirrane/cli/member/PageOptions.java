@@ -9,6 +9,7 @@ import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.PeriodOptions;
 import coop.cirrane.client.EntryQuery;
+import coop.cirrane.client.HistoryRange;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.EntryList;
@@ -59,8 +60,21 @@ final class PageOptions {
     void annotateRows(List<List<ObjectNode>> rowsByEntry, boolean hasNewestMatch);
   }
 
-  TimeRange getPeriod() {
-    return periodOptions.toRange();
+  /** Returns the selected versions of a key, with one more than the limit. */
+  HistoryRange toHistoryRange() {
+    checkLimit(limit);
+    checkArgument(fromIndex == null || fromIndex >= 0, "--from must be >= 0, got %s", fromIndex);
+    return new HistoryRange(
+        fromIndex == null || isNewestFirst ? 0 : fromIndex,
+        fromIndex != null && isNewestFirst ? fromIndex : Long.MAX_VALUE,
+        periodOptions.toRange(),
+        limit + 1,
+        isNewestFirst);
+  }
+
+  static void checkLimit(int limit) {
+    checkArgument(
+        limit >= 1 && limit <= MAX_LIMIT, "--limit must be in 1..%s, got %s", MAX_LIMIT, limit);
   }
 
   /** Returns whether an option is set that applies to entries only. */
@@ -112,8 +126,7 @@ final class PageOptions {
    */
   static <C> int printPages(
       String fieldName, C firstCursor, int limit, Output output, PageReader<C> reader) {
-    checkArgument(
-        limit >= 1 && limit <= MAX_LIMIT, "--limit must be in 1..%s, got %s", MAX_LIMIT, limit);
+    checkLimit(limit);
     ObjectNode report = Output.createObject();
     ArrayNode rows = report.putArray(fieldName);
     C cursor = firstCursor;

@@ -1,10 +1,7 @@
 package coop.cirrane.cli.member;
 
 import coop.cirrane.cli.ClientSession;
-import coop.cirrane.cli.Output;
-import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ApiLimits;
-import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.KeySchedule;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
@@ -20,14 +17,11 @@ import java.util.function.Supplier;
 final class Schedules {
   private Schedules() {}
 
-  /**
-   * {@code timeout} applies to each request. A node of an earlier release has no schedules, and
-   * gives none.
-   */
+  /** {@code timeout} applies to each request. */
   static Map<KeySchedule.Key, KeySchedule> fetchSchedules(
-      ClientSession session, List<KeySchedule.Key> keys, Duration timeout, Output output) {
+      ClientSession session, List<KeySchedule.Key> keys, Duration timeout) {
     Map<KeySchedule.Key, KeySchedule> schedules = new HashMap<>();
-    fetchSchedulesInto(schedules, session, keys, () -> timeout, output);
+    fetchSchedulesInto(schedules, session, keys, () -> timeout);
     return schedules;
   }
 
@@ -36,30 +30,16 @@ final class Schedules {
       Map<KeySchedule.Key, KeySchedule> schedules,
       ClientSession session,
       List<KeySchedule.Key> keys,
-      Supplier<Duration> getTimeout,
-      Output output) {
-    try {
-      for (int index = 0; index < keys.size(); ) {
-        List<KeySchedule.Key> part =
-            keys.subList(index, Math.min(keys.size(), index + ApiLimits.MAX_ITEMS_PER_REQUEST / 2));
-        for (KeySchedule schedule :
-            ClientSession.await(session.getClient().getSchedules(part, getTimeout.get()))
-                .schedules()) {
-          schedules.put(keys.get(index++), schedule);
-        }
+      Supplier<Duration> getTimeout) {
+    for (int index = 0; index < keys.size(); ) {
+      List<KeySchedule.Key> part =
+          keys.subList(index, Math.min(keys.size(), index + ApiLimits.MAX_ITEMS_PER_REQUEST / 2));
+      for (KeySchedule schedule :
+          ClientSession.await(session.getClient().getSchedules(part, getTimeout.get()))
+              .schedules()) {
+        schedules.put(keys.get(index++), schedule);
       }
-    } catch (ApiException e) {
-      reportMissingRoute(e, output);
     }
-  }
-
-  /** Throws {@code failure} unless it says that the node lacks the route. */
-  static void reportMissingRoute(ApiException failure, Output output) {
-    if (failure.getError().code() != ErrorCode.NOT_FOUND) {
-      throw failure;
-    }
-    output.printProgress(
-        "warning: the node's release does not report scheduled and cancelled values");
   }
 
   static List<KeySchedule.Key> listKeys(List<Proposal> proposals) {

@@ -65,7 +65,7 @@ final class SubmissionWarnings {
                 ClientSession.await(session.getClient().getCurrentEpoch(getTimeout.get()))
                     .snapshot());
       }
-      Schedules.fetchSchedulesInto(schedules, session, keys, getTimeout, output);
+      Schedules.fetchSchedulesInto(schedules, session, keys, getTimeout);
     } catch (ApiException e) {
       String scope =
           schedules.isEmpty()

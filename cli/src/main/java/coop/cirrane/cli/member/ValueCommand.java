@@ -1,17 +1,19 @@
 package coop.cirrane.cli.member;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.ConnectionOptions;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.OutputFileConverter;
 import coop.cirrane.cli.Times;
-import coop.cirrane.client.EntryQuery;
-import coop.cirrane.core.api.ProvenEntry;
-import coop.cirrane.core.receipt.VerifiedReceipt;
+import coop.cirrane.cli.proof.ValueFormat;
+import coop.cirrane.client.ProvedRead;
+import coop.cirrane.core.reads.ValueResult;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -25,6 +27,7 @@ import picocli.CommandLine.Option;
 public final class ValueCommand implements Callable<Integer> {
   @Mixin private Output output;
   @Mixin private ConnectionOptions connection;
+  @Mixin private ReadOptions readOptions;
   @Mixin private KeyOptions keyOptions;
 
   @Option(
@@ -42,23 +45,34 @@ public final class ValueCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (ClientSession session = new ClientSession(connection)) {
-      VerifiedReceipt receipt =
-          session.call(
-              (client, timeout) ->
-                  timeText == null
-                      ? client.getValue(keyOptions.type, keyOptions.key, timeout)
-                      : client.getValueAt(
-                          keyOptions.type,
-                          keyOptions.key,
-                          Instant.ofEpochMilli(Times.parseStartMs("--at", timeText)),
-                          timeout));
-      Outcomes.saveReceipt(session, receipt, receiptFile);
-      output.printResult(
-          EntryFormat.listRows(
-                  new ProvenEntry(receipt.entry(), receipt.proposal(), null, null),
-                  new EntryQuery(0, 1, false, null, keyOptions.type, keyOptions.key, null))
-              .getFirst());
+    OptionalLong atMs =
+        timeText == null
+            ? OptionalLong.empty()
+            : OptionalLong.of(Times.parseStartMs("--at", timeText));
+    try (ClientSession session = readOptions.openSession(connection)) {
+      ProvedRead<ValueResult> read =
+          readOptions.read(
+              session,
+              (reads, timeout) -> reads.readValue(keyOptions.type, keyOptions.key, atMs, timeout));
+      readOptions.saveProof(read);
+      ValueResult result = read.answer();
+      Optional<String> absence = result.explainAbsence();
+      if (absence.isPresent()) {
+        ObjectNode report = readOptions.addProof(ValueFormat.describeAbsence(result), read.head());
+        output.printProgress("cirrane: " + absence.get());
+        output.printResult(
+            output.isJson()
+                ? report.put("error", absence.get()).put("exit_code", ExitCode.NEGATIVE_RESULT)
+                : report);
+        return ExitCode.NEGATIVE_RESULT;
+      }
+      if (receiptFile != null) {
+        Outcomes.saveReceipt(
+            session,
+            session.call((client, timeout) -> client.getValueReceipt(result, timeout)),
+            receiptFile);
+      }
+      output.printResult(readOptions.addProof(ValueFormat.describeValue(result), read.head()));
       return ExitCode.SUCCESS;
     }
   }

@@ -26,6 +26,7 @@ import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.json.HeadDocuments;
 import coop.cirrane.core.json.Json;
+import coop.cirrane.core.reads.SavedRead;
 import coop.cirrane.core.receipt.ConflictProof;
 import coop.cirrane.core.receipt.ConsistencyProof;
 import coop.cirrane.core.receipt.EpochChain;
@@ -37,6 +38,7 @@ import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.core.receipt.VerificationException;
 import coop.cirrane.core.receipt.VerifiedRangeReceipt;
 import coop.cirrane.core.receipt.VerifiedReceipt;
+import coop.cirrane.core.values.ValueProof;
 import coop.cirrane.crypto.NativeSignatureScheme;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -53,12 +55,20 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "verify",
     description =
-        "Verify a receipt, a head, a page of entries, a consistency proof or evidence offline.")
+        "Verify a receipt, a head, a value, keys, a history, a page of entries, a consistency proof or evidence offline.")
 public final class VerifyCommand implements Callable<Integer> {
   /** A document without any of these fields is no proof, and gets no verdict. */
   private static final ImmutableList<String> PROOF_FIELDS =
       ImmutableList.of(
-          "evidence", "old_head", "new_head", "proof", "entry", "head", "body_hash", "signers");
+          "proofs",
+          "evidence",
+          "old_head",
+          "new_head",
+          "proof",
+          "entry",
+          "head",
+          "body_hash",
+          "signers");
 
   /**
    * Unrelated files use those names too, so a proof also has one of these. Each kind has two, and
@@ -68,6 +78,9 @@ public final class VerifyCommand implements Callable<Integer> {
       ImmutableList.of(
           "/transitions/0/closing_head",
           "/entries/0/entry/previous_hash",
+          "/proofs/0/shape",
+          "/proofs/0/head",
+          "/shape",
           "/body_hash",
           "/boundary_hash",
           "/head/body_hash",
@@ -183,6 +196,13 @@ public final class VerifyCommand implements Callable<Integer> {
     if (document.has("records")) {
       return verifyRangeReceipt(genesis, parseProof(document, RangeReceipt.class), result);
     }
+    if (document.has("proofs")) {
+      return verifySavedRead(genesis, parseProof(document, SavedRead.class), result);
+    }
+    if (document.has("query") || document.has("leaves")) {
+      return verifySavedRead(
+          genesis, SavedRead.fromProof(parseProof(document, ValueProof.class)), result);
+    }
     if (document.has("evidence") && document.has("entry")) {
       return verifyConflict(genesis, parseProof(document, ConflictProof.class), result);
     }
@@ -272,6 +292,27 @@ public final class VerifyCommand implements Callable<Integer> {
     if (printsVotes) {
       result.set("votes", ReceiptFormat.listVotes(verified, verified.allChoicesByNode()));
     }
+    return verifier;
+  }
+
+  private ReceiptVerifier verifySavedRead(Genesis genesis, SavedRead saved, ObjectNode result)
+      throws IOException {
+    ReceiptVerifier verifier = createVerifier(genesis, saved.transitions());
+    Head head = saved.proofs().getFirst().head();
+    List<EpochTransition> headTransitions =
+        saved.transitions().stream()
+            .takeWhile(item -> item.closingHead().header().epoch() < head.header().epoch())
+            .toList();
+    EpochChain chain =
+        sharedTransitions.completeChain(new EpochChain(head, headTransitions), verifier);
+    verifyHead(verifier, head, chain.transitions());
+    verifier.verifyTransitions(
+        selectTransitions(verifier, saved.transitions(), head.header().epoch()));
+    ObjectNode answer = ValueFormat.describeSavedRead(saved, verifier, output);
+    checkGivenHead(verifier, chain, result);
+    // A value need not be in force under a later head, so the proof's own head is the one to name.
+    addHead(result, head);
+    result.setAll(answer);
     return verifier;
   }
 

@@ -23,11 +23,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Every command agrees on scheduled values. The tests share a cluster, and each has its own key.
@@ -164,10 +164,10 @@ class ScheduleCommandsTest {
                 .collect(Collectors.joining("\n", "type,key,value\n", "\n")));
     try (FaultyNode proxy = new FaultyNode(cluster)) {
       proxy.editAnswers(
-          "/v1/schedules",
+          "/v1/proofs/schedules",
           page -> {
-            JsonNode first = page.at("/schedules/0");
-            page.putArray("schedules").add(first);
+            JsonNode first = page.at("/proofs/0");
+            page.putArray("proofs").add(first);
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500));
           });
       CommandResult result =
@@ -191,26 +191,31 @@ class ScheduleCommandsTest {
             "90s",
             (firstProxy, secondProxy) ->
                 firstProxy.editAnswers(
-                    "/v1/schedules", _ -> secondProxy.setFault(FaultyNode.Fault.STALL)));
+                    "/v1/proofs/schedules", _ -> secondProxy.setFault(FaultyNode.Fault.STALL)));
     result.assertExitCode(0);
     assertTrue(result.stderr().contains("paused cancels the scheduled 0.24"), result.stderr());
   }
 
-  /** The check gets under 5 s, and an answer waits 5 s for the paused node. */
-  @Test
-  @Tag("known-issue")
-  void knownIssueAShortTimeoutSkipsTheCheckIfANodePauses() throws IOException {
+  /** The check gets under 5 s, which is less than a wait for the paused node. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void checksForCancelledValuesWithinAShortTimeoutIfANodePauses(int pausedIndex)
+      throws IOException {
     CountDownLatch resumed = new CountDownLatch(1);
     try {
       String stderr =
           proposeWhileANodePauses(
-                  "skipped",
+                  "short" + pausedIndex,
                   "10s",
-                  (_, secondProxy) ->
-                      secondProxy.editAnswers(
-                          "/v1/schedules", _ -> Uninterruptibles.awaitUninterruptibly(resumed)))
+                  (firstProxy, secondProxy) ->
+                      List.of(firstProxy, secondProxy)
+                          .get(pausedIndex)
+                          .editAnswers(
+                              "/v1/proofs/schedules",
+                              _ -> Uninterruptibles.awaitUninterruptibly(resumed)))
               .stderr();
-      assertTrue(stderr.contains("no check for cancelled values"), stderr);
+      assertTrue(stderr.contains("short" + pausedIndex + " cancels the scheduled 0.24"), stderr);
+      assertFalse(stderr.contains("no check"), stderr);
     } finally {
       resumed.countDown();
     }

@@ -3,6 +3,7 @@ package coop.cirrane.core.api;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.receipt.Bundle;
 import coop.cirrane.core.receipt.Receipt;
+import coop.cirrane.core.values.ValueProof;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -67,6 +68,16 @@ public final class TransitionPages {
               late);
       case OpenBallots(var signed, var opening, var position, var path, var ballots, var list) ->
           new OpenBallots(signed, opening, position, path, ballots, edit.apply(list));
+      case ValueProof proof -> proof.withTransitions(edit.apply(proof.transitions()));
+      case ScheduleProofs(var proofs) ->
+          new ScheduleProofs(
+              proofs.stream()
+                  .map(
+                      proof ->
+                          proof.transitions().isEmpty()
+                              ? proof
+                              : (ValueProof) editTransitions(proof, edit))
+                  .toList());
       default -> response;
     };
   }

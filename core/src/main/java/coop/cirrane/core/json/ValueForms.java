@@ -12,6 +12,7 @@ import coop.cirrane.core.values.ValueQuery;
 import coop.cirrane.core.values.ValueVersion;
 import coop.cirrane.core.values.ValueWitness;
 import coop.cirrane.core.values.VersionEntry;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
@@ -63,6 +64,9 @@ final class ValueForms {
         keys.prefix().ifPresent(key -> out.putObject("prefix", key, ValueForms::writeKey));
         keys.from().ifPresent(key -> out.putObject("from", key, ValueForms::writeKey));
         keys.timeMs().ifPresent(timeMs -> out.put("time_ms", timeMs));
+        if (keys.hasSchedules()) {
+          out.put("schedules", true);
+        }
       }
       case ValueQuery.History history -> {
         writeKey(out.put("kind", QueryKind.HISTORY).put("limit", history.limit()), history.key());
@@ -79,7 +83,8 @@ final class ValueForms {
               findObject(in, "prefix", ValueForms::readKey),
               findObject(in, "from", ValueForms::readKey),
               in.getInt("limit"),
-              findNumber(in, "time_ms"));
+              findNumber(in, "time_ms"),
+              in.has("schedules") && in.getBoolean("schedules"));
       case HISTORY ->
           new ValueQuery.History(readKey(in), findNumber(in, "before_version"), in.getInt("limit"));
     };
@@ -121,6 +126,9 @@ final class ValueForms {
     leaf.value().ifPresent(value -> out.put("value", value));
     leaf.earlier()
         .ifPresent(earlier -> out.putObject("earlier", earlier, ValueForms::writeEarlier));
+    if (!leaf.scheduled().isEmpty()) {
+      out.putObjects("scheduled", leaf.scheduled(), ValueForms::writeEarlier);
+    }
   }
 
   private static KeyLeaf readLeaf(FieldReader in) {
@@ -132,7 +140,10 @@ final class ValueForms {
         earlierCount,
         earlierCount > 0 ? in.getDigest("earlier_root") : Digest.ZERO,
         findValue(in),
-        findObject(in, "earlier", ValueForms::readEarlier));
+        findObject(in, "earlier", ValueForms::readEarlier),
+        in.has("scheduled")
+            ? in.getObjects("scheduled", KeyLeaf.MAX_SCHEDULED_COUNT, ValueForms::readEarlier)
+            : List.of());
   }
 
   private static void writeEarlier(FieldWriter out, KeyLeaf.Earlier earlier) {

@@ -78,6 +78,7 @@ final class HistoryVerifier {
                 ValueHashes.hashValue(value)),
             value),
         decision.proposalId(),
-        proposal);
+        proposal,
+        entry);
   }
 }

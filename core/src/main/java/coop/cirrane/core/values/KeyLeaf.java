@@ -15,6 +15,7 @@ import java.util.Optional;
  * @param earlierCount the number of versions that the map holds below {@code latest}
  * @param earlierRoot the RFC 9162 root of their {@link ValuePeriod periods}; zero if there are none
  * @param value that of {@code latest}
+ * @param scheduled the first earlier versions that start later, if the query asks for schedules
  */
 public record KeyLeaf(
     ValueKey key,
@@ -23,8 +24,15 @@ public record KeyLeaf(
     int earlierCount,
     Digest earlierRoot,
     Optional<String> value,
-    Optional<Earlier> earlier) {
+    Optional<Earlier> earlier,
+    List<Earlier> scheduled) {
+  public static final int MAX_SCHEDULED_COUNT = 99;
+
+  /** What a scheduled version adds to the size of a page, beside its value. */
+  private static final int SCHEDULED_OVERHEAD_BYTES = 1_024;
+
   public KeyLeaf {
+    scheduled = List.copyOf(scheduled);
     checkArgument(
         earlierCount >= 0 && (earlierCount == 0) == earlierRoot.isZero(),
         "earlier_root must be present exactly if earlier_count is positive, got %s",
@@ -54,6 +62,9 @@ public record KeyLeaf(
   /** Returns the size of the values, which bounds a page. */
   public int countValueBytes() {
     return Utf8.encodedLength(value.orElse(""))
-        + Utf8.encodedLength(earlier.flatMap(Earlier::value).orElse(""));
+        + Utf8.encodedLength(earlier.flatMap(Earlier::value).orElse(""))
+        + scheduled.stream()
+            .mapToInt(item -> SCHEDULED_OVERHEAD_BYTES + Utf8.encodedLength(item.value.orElse("")))
+            .sum();
   }
 }

@@ -1,6 +1,7 @@
 package coop.cirrane.core.values;
 
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.proposal.Proposal;
 import java.util.List;
 import java.util.Optional;
@@ -38,17 +39,24 @@ public sealed interface ValueAnswer {
    *
    * @param inForce present exactly if {@code status} is {@link Status#IN_FORCE}
    * @param latestValue present in a list, and if {@code latest} is in force
+   * @param nextStartMs when the next version comes into force
+   * @param scheduled the first versions below {@code latest} that start later, if the query asks
+   *     for them
+   * @param isScheduleComplete whether {@code scheduled} and {@code latest} are all that start later
    */
   record KeyState(
       ValueKey key,
       Status status,
       Optional<VersionedValue> inForce,
       ValueVersion latest,
-      Optional<String> latestValue) {}
+      Optional<String> latestValue,
+      OptionalLong nextStartMs,
+      List<VersionedValue> scheduled,
+      boolean isScheduleComplete) {}
 
   /** A version with its value. */
   record VersionedValue(ValueVersion version, String value) {}
 
-  /** A version with the proposal that set it. */
-  record PassedVersion(VersionedValue value, Digest proposalId, Proposal proposal) {}
+  /** A version with the proposal and the entry that set it. */
+  record PassedVersion(VersionedValue value, Digest proposalId, Proposal proposal, Entry entry) {}
 }

@@ -14,6 +14,10 @@ public record ValueProof(
     transitions = List.copyOf(transitions);
   }
 
+  public ValueProof withTransitions(List<EpochTransition> newTransitions) {
+    return new ValueProof(query, witness, head, newTransitions);
+  }
+
   /**
    * Returns the answer to {@code expectedQuery} at the head, whose age the caller must judge.
    * Throws like {@link ReceiptVerifier#verifyHead}.

@@ -12,6 +12,17 @@ public sealed interface ValueQuery {
   /** A page may also end once its values or proposals have this size. */
   int PAGE_BYTES = 256 << 10;
 
+  /** Returns this query without a time that precedes {@code headTimeMs}, which then applies. */
+  default ValueQuery dropTimeBefore(long headTimeMs) {
+    return switch (this) {
+      case Value value when value.timeMs.orElse(headTimeMs) < headTimeMs ->
+          new Value(value.key, OptionalLong.empty());
+      case Keys keys when keys.timeMs.orElse(headTimeMs) < headTimeMs ->
+          new Keys(keys.prefix, keys.from, keys.limit, OptionalLong.empty(), keys.hasSchedules);
+      default -> this;
+    };
+  }
+
   /**
    * Asks for the value of a key.
    *
@@ -25,9 +36,20 @@ public sealed interface ValueQuery {
    * @param prefix a type and the start of its keys; empty for all keys of all types
    * @param from the least key of the page
    * @param timeMs not before the head's time, which is the default
+   * @param hasSchedules whether each key also has its versions that start later
    */
-  record Keys(Optional<ValueKey> prefix, Optional<ValueKey> from, int limit, OptionalLong timeMs)
+  record Keys(
+      Optional<ValueKey> prefix,
+      Optional<ValueKey> from,
+      int limit,
+      OptionalLong timeMs,
+      boolean hasSchedules)
       implements ValueQuery {
+    public Keys(
+        Optional<ValueKey> prefix, Optional<ValueKey> from, int limit, OptionalLong timeMs) {
+      this(prefix, from, limit, timeMs, false);
+    }
+
     public Keys {
       checkLimit(limit);
       checkArgument(

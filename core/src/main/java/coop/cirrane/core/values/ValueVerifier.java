@@ -10,6 +10,7 @@ import coop.cirrane.core.receipt.VerificationException;
 import coop.cirrane.core.values.ValueAnswer.KeyState;
 import coop.cirrane.core.values.ValueAnswer.Status;
 import coop.cirrane.core.values.ValueAnswer.VersionedValue;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -41,7 +42,7 @@ public final class ValueVerifier {
         long timeMs = resolveTime(header, requestedMs);
         yield new ValueAnswer.Value(
             timeMs,
-            findLeaf(extension, key, witness).map(leaf -> verifyState(leaf, timeMs, false)));
+            findLeaf(extension, key, witness).map(leaf -> verifyState(leaf, timeMs, false, false)));
       }
       case ValueQuery.Keys keys -> {
         checkComplete(extension);
@@ -139,12 +140,13 @@ public final class ValueVerifier {
     return new ValueAnswer.Keys(
         timeMs,
         leaves.subList(firstIndex, index).stream()
-            .map(leaf -> verifyState(leaf, timeMs, true))
+            .map(leaf -> verifyState(leaf, timeMs, true, query.hasSchedules()))
             .toList(),
         nextKey);
   }
 
-  private static KeyState verifyState(KeyLeaf leaf, long timeMs, boolean needsLatestValue) {
+  private static KeyState verifyState(
+      KeyLeaf leaf, long timeMs, boolean needsLatestValue, boolean needsSchedule) {
     ValueVersion latest = leaf.latest();
     boolean hasLatestStarted = latest.getStartMs() <= timeMs;
     Optional<VersionedValue> latestValue =
@@ -157,16 +159,51 @@ public final class ValueVerifier {
             ? latestValue
             : leaf.earlier().flatMap(earlier -> verifyEarlier(leaf, earlier, timeMs));
     Status otherwise = leaf.hasUnknownVersions() ? Status.UNKNOWN : Status.NOT_YET_IN_FORCE;
+    int firstIndex =
+        inForce.isEmpty()
+            ? 0
+            : leaf.earlier().map(earlier -> earlier.index() + 1).orElse(leaf.earlierCount());
+    int laterCount = leaf.earlierCount() - firstIndex;
+    int expectedCount = needsSchedule ? Math.min(laterCount, KeyLeaf.MAX_SCHEDULED_COUNT) : 0;
     return new KeyState(
         leaf.key(),
         inForce.isPresent() ? Status.IN_FORCE : otherwise,
         inForce,
         latest,
-        leaf.value());
+        leaf.value(),
+        hasLatestStarted
+            ? OptionalLong.empty()
+            : OptionalLong.of(getNextStartMs(leaf, inForce.isPresent())),
+        verifySchedule(leaf, firstIndex, expectedCount),
+        expectedCount == laterCount && (inForce.isPresent() || !leaf.hasUnknownVersions()));
   }
 
-  private static Optional<VersionedValue> verifyEarlier(
-      KeyLeaf leaf, KeyLeaf.Earlier earlier, long timeMs) {
+  private static long getNextStartMs(KeyLeaf leaf, boolean hasVersionInForce) {
+    return leaf.earlier()
+        .map(KeyLeaf.Earlier::period)
+        .map(period -> hasVersionInForce ? period.endMs() : period.version().getStartMs())
+        .orElse(leaf.latest().getStartMs());
+  }
+
+  private static List<VersionedValue> verifySchedule(
+      KeyLeaf leaf, int firstIndex, int expectedCount) {
+    check(
+        leaf.scheduled().size() == expectedCount,
+        "a leaf has %s scheduled versions, expected %s",
+        leaf.scheduled().size(),
+        expectedCount);
+    List<VersionedValue> versions = new ArrayList<>();
+    for (KeyLeaf.Earlier item : leaf.scheduled()) {
+      check(
+          item.index() == firstIndex + versions.size(),
+          "the scheduled versions are not consecutive");
+      checkPeriod(leaf, item);
+      versions.add(verifyValue(item.period().version(), item.value(), true).orElseThrow());
+    }
+    return List.copyOf(versions);
+  }
+
+  private static void checkPeriod(KeyLeaf leaf, KeyLeaf.Earlier earlier) {
     ValuePeriod period = earlier.period();
     check(
         MerkleProofs.verifyInclusion(
@@ -177,6 +214,12 @@ public final class ValueVerifier {
             leaf.earlierRoot()),
         "version %s does not lead to the earlier_root",
         period.version().version());
+  }
+
+  private static Optional<VersionedValue> verifyEarlier(
+      KeyLeaf leaf, KeyLeaf.Earlier earlier, long timeMs) {
+    checkPeriod(leaf, earlier);
+    ValuePeriod period = earlier.period();
     boolean hasStarted = period.version().getStartMs() <= timeMs;
     check(
         timeMs < period.endMs() && (hasStarted || earlier.index() == 0),
@@ -202,7 +245,7 @@ public final class ValueVerifier {
 
   private static void checkNoValues(KeyLeaf leaf) {
     check(
-        leaf.value().isEmpty() && leaf.earlier().isEmpty(),
+        leaf.value().isEmpty() && leaf.earlier().isEmpty() && leaf.scheduled().isEmpty(),
         "a leaf has values that the query does not need");
   }
 }

@@ -2,7 +2,6 @@ package coop.cirrane.ledger.archive;
 
 import coop.cirrane.core.api.EntryBallots;
 import coop.cirrane.core.api.KeyHistory;
-import coop.cirrane.core.api.KeySchedule;
 import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.BlockHeader;
@@ -17,11 +16,11 @@ import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.ReceiptBundle;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.table.KeyValue;
+import coop.cirrane.ledger.values.ValueView;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
@@ -93,12 +92,8 @@ public interface LedgerArchive {
   /** Returns the highest version of a key. Its entry can be newer than the latest head. */
   Optional<KeyValue> findLatestValue(String type, String key);
 
-  /**
-   * Passes each key with {@code prefix}, from {@code fromKey} on, and its highest version to {@code
-   * visitor}, until that returns false.
-   */
-  void scanLatestValues(
-      String type, String prefix, String fromKey, BiPredicate<String, KeyValue> visitor);
+  /** Returns the map of values under the latest head. The caller must close it. */
+  ValueView openValues();
 
   /** Returns the highest version that the first {@code ledgerSize} entries give a key. */
   Optional<KeyValue> findValueAtSize(String type, String key, KeyValue latest, long ledgerSize);
@@ -112,13 +107,6 @@ public interface LedgerArchive {
    */
   Optional<KeyValue> findValueInForce(
       String type, String key, KeyValue latest, long maxEntryTimeMs, long maxEffectiveMs);
-
-  /**
-   * Returns the versions that come into force after {@code nowMs}.
-   *
-   * @param latest the result of {@link #findLatestValue}
-   */
-  KeySchedule readSchedule(String type, String key, KeyValue latest, long nowMs);
 
   /** Returns up to {@code maxCount} versions with a ledger index below {@code endIndex}. */
   KeyHistory readHistory(String type, String key, long endIndex, int maxCount, long nowMs);

@@ -11,17 +11,18 @@ import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.Quotas;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.epoch.SnapshotChange;
+import coop.cirrane.core.reads.SnapshotSettings;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
 /** Parses the values of {@code charter_change}. */
 final class CharterChanges {
-  static final String THRESHOLD = "threshold_percent";
-  static final String QUOTAS = "quotas";
-  static final String BUDGET = "budget_bytes";
-  static final String REFILL = "refill_bytes_per_day";
-  static final String RULES_VERSION = "rules_version";
+  static final String THRESHOLD = SnapshotSettings.THRESHOLD;
+  static final String QUOTAS = SnapshotSettings.QUOTAS;
+  static final String BUDGET = SnapshotSettings.BUDGET;
+  static final String REFILL = SnapshotSettings.REFILL;
+  static final String RULES_VERSION = SnapshotSettings.RULES_VERSION;
 
   private CharterChanges() {}
 

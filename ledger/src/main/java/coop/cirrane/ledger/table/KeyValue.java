@@ -2,7 +2,6 @@ package coop.cirrane.ledger.table;
 
 import com.google.common.primitives.Bytes;
 import coop.cirrane.core.Limits;
-import coop.cirrane.core.api.KeySchedule;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import java.nio.ByteBuffer;
@@ -72,11 +71,6 @@ public record KeyValue(
   public static KeyVersion readVersion(byte[] row) {
     ByteReader reader = new ByteReader(row);
     return new KeyVersion(reader.readLong(), reader.readLong());
-  }
-
-  /** Requires an effective time. */
-  public KeySchedule.Version toScheduledVersion() {
-    return new KeySchedule.Version(value, version, ledgerIndex, effectiveMs.orElseThrow());
   }
 
   /** Returns the row of a value in UTF-8. The times follow the value, if there are any. */

@@ -4,12 +4,10 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.values.ValueKey;
 import coop.cirrane.ledger.table.KeyValue;
 import coop.cirrane.ledger.table.StateChange;
+import coop.cirrane.ledger.table.StateReader;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -40,45 +38,16 @@ public final class ValueMap {
     return tree.getRootHash();
   }
 
+  /** See {@link ValueStore#findProver}. */
+  public Optional<ValueProver> findProver(StateReader snapshot) {
+    return store.findProver(snapshot);
+  }
+
   /** Returns the highest version of a key, which may not be in force yet. */
   public Optional<KeyValue> findLatest(String type, String key) {
     byte[] mapKey = ValueKey.toBytes(type, ByteBuffer.wrap(key.getBytes(StandardCharsets.UTF_8)));
     return Optional.ofNullable(TreeUpdate.start(tree, this::findRow).findLeaf(mapKey))
         .map(leaf -> RecordWriter.readRecord(this::findRow, mapKey, leaf).toKeyValue());
-  }
-
-  /** Returns up to {@code maxCount} keys with {@code prefix}, from {@code fromKey} on, in order. */
-  public List<Map.Entry<String, KeyValue>> listLatest(
-      String type, String prefix, String fromKey, int maxCount) {
-    byte[] prefixKey = ValueKey.toBytes(type, StandardCharsets.UTF_8.encode(prefix));
-    byte[] cursorKey = ValueKey.toBytes(type, StandardCharsets.UTF_8.encode(fromKey));
-    byte[] startKey = Arrays.compareUnsigned(cursorKey, prefixKey) > 0 ? cursorKey : prefixKey;
-    List<Map.Entry<String, KeyValue>> items = new ArrayList<>();
-    var _ =
-        RangeScan.scanLeaves(
-            tree.root(),
-            this::findRow,
-            startKey,
-            (mapKey, leaf) -> {
-              if (Arrays.compareUnsigned(mapKey, startKey) < 0) {
-                return true;
-              }
-              if (!Arrays.equals(
-                  mapKey,
-                  0,
-                  Math.min(mapKey.length, prefixKey.length),
-                  prefixKey,
-                  0,
-                  prefixKey.length)) {
-                return false;
-              }
-              items.add(
-                  Map.entry(
-                      ValueKey.fromBytes(mapKey).key(),
-                      RecordWriter.readRecord(this::findRow, mapKey, leaf).toKeyValue()));
-              return items.size() < maxCount;
-            });
-    return items;
   }
 
   /**

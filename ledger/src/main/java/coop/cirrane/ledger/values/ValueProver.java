@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Proves reads of the map in one store snapshot, which must stay open. It reads no block, except
@@ -41,6 +42,15 @@ public final class ValueProver {
 
   public Digest root() {
     return tree.getRootHash();
+  }
+
+  /** {@code headTimeMs} is the time of the header that has this root. */
+  public ValueWitness proveQuery(ValueQuery query, long headTimeMs, EntrySource source) {
+    return switch (query) {
+      case ValueQuery.Value value -> proveValue(value, headTimeMs);
+      case ValueQuery.Keys keys -> proveKeys(keys, headTimeMs);
+      case ValueQuery.History history -> proveHistory(history, source);
+    };
   }
 
   /** {@code headTimeMs} is the time of the header that has this root. */
@@ -116,7 +126,8 @@ public final class ValueProver {
             (mapKey, leaf) -> {
               int order = Arrays.compareUnsigned(mapKey, fromKey);
               leaves.add(
-                  createLeaf(mapKey, leaf, order == 0 ? timeMs : OptionalLong.empty(), false));
+                  createLeaf(
+                      mapKey, leaf, order == 0 ? timeMs : OptionalLong.empty(), false, false));
               return order < 0;
             });
     return new ValueWitness(path, leaves, List.of());
@@ -141,24 +152,29 @@ public final class ValueProver {
       if (keyCount < query.limit()
           && byteCount < ValueQuery.PAGE_BYTES
           && query.matches(ValueKey.fromBytes(mapKey))) {
-        leaves.add(createLeaf(mapKey, leaf, OptionalLong.of(timeMs), true));
+        leaves.add(createLeaf(mapKey, leaf, OptionalLong.of(timeMs), true, query.hasSchedules()));
         keyCount++;
         byteCount += leaves.getLast().countValueBytes();
         return true;
       }
-      leaves.add(createLeaf(mapKey, leaf, OptionalLong.empty(), false));
+      leaves.add(createLeaf(mapKey, leaf, OptionalLong.empty(), false, false));
       return Arrays.compareUnsigned(mapKey, fromKey) < 0;
     }
   }
 
   private KeyLeaf createLeaf(
-      byte[] mapKey, LeafSummary leaf, OptionalLong timeMs, boolean needsLatestValue) {
+      byte[] mapKey,
+      LeafSummary leaf,
+      OptionalLong timeMs,
+      boolean needsLatestValue,
+      boolean needsSchedule) {
     KeyRecord record = RecordWriter.readRecord(rows, mapKey, leaf);
     ValueVersion latest = record.latest();
     int earlierCount = record.earlier().size();
     MerkleTree earlierTree = record.buildEarlierTree();
     Optional<String> value = Optional.empty();
     Optional<KeyLeaf.Earlier> earlier = Optional.empty();
+    List<KeyLeaf.Earlier> scheduled = List.of();
     if (timeMs.isPresent()) {
       boolean hasLatestStarted = latest.getStartMs() <= timeMs.getAsLong();
       if (hasLatestStarted || needsLatestValue) {
@@ -166,6 +182,14 @@ public final class ValueProver {
       }
       if (!hasLatestStarted && earlierCount > 0) {
         earlier = Optional.of(proveEarlier(mapKey, record, earlierTree, timeMs.getAsLong()));
+        if (needsSchedule) {
+          scheduled =
+              IntStream.range(0, earlierCount)
+                  .filter(index -> record.getVersion(index).getStartMs() > timeMs.getAsLong())
+                  .limit(KeyLeaf.MAX_SCHEDULED_COUNT)
+                  .mapToObj(index -> provePeriod(mapKey, record, earlierTree, index, true))
+                  .toList();
+        }
       }
     }
     return new KeyLeaf(
@@ -175,7 +199,8 @@ public final class ValueProver {
         earlierCount,
         earlierCount == 0 ? Digest.ZERO : earlierTree.computeRoot(),
         value,
-        earlier);
+        earlier,
+        scheduled);
   }
 
   private KeyLeaf.Earlier proveEarlier(
@@ -184,12 +209,18 @@ public final class ValueProver {
     while (record.getVersion(index + 1).getStartMs() <= timeMs) {
       index++;
     }
+    return provePeriod(
+        mapKey, record, earlierTree, index, record.getVersion(index).getStartMs() <= timeMs);
+  }
+
+  private KeyLeaf.Earlier provePeriod(
+      byte[] mapKey, KeyRecord record, MerkleTree earlierTree, int index, boolean needsValue) {
     ValueVersion version = record.getVersion(index);
     return new KeyLeaf.Earlier(
         index,
         record.getPeriod(index),
         earlierTree.proveInclusion(index),
-        version.getStartMs() <= timeMs
+        needsValue
             ? Optional.of(
                 new String(rows.getRow(RowKeys.forEarlierValue(mapKey, version.version())), UTF_8))
             : Optional.empty());

@@ -245,7 +245,14 @@ class ValueVectorsTest {
     KeyLeaf leaf = value.leaves().getFirst();
     KeyLeaf replaced =
         new KeyLeaf(
-            leaf.key(), leaf.latest(), false, 0, Digest.ZERO, Optional.of("0"), Optional.empty());
+            leaf.key(),
+            leaf.latest(),
+            false,
+            0,
+            Digest.ZERO,
+            Optional.of("0"),
+            Optional.empty(),
+            List.of());
     addInvalid(
         "another value",
         queryValue(getMeter(100)),

@@ -4,7 +4,6 @@ import coop.cirrane.core.Limits;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.EpochResponse;
 import coop.cirrane.core.api.ErrorCode;
-import coop.cirrane.core.api.HeadResponse;
 import coop.cirrane.core.api.MerklePath;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.EpochTransition;
@@ -34,7 +33,6 @@ final class LedgerRoutes {
 
   void register(Router router) {
     router.addPublicRoute("GET", "/v1/genesis", _ -> ApiResponse.createJson(node.genesis()));
-    router.addPublicRoute("GET", "/v1/head", this::getHead, "known_epoch");
     router.addPublicRoute("GET", "/v1/proofs/inclusion", this::getInclusionProof, "index", "size");
     router.addPublicRoute(
         "GET", "/v1/proofs/consistency", this::getConsistencyProof, "old_size", "new_size");
@@ -48,19 +46,6 @@ final class LedgerRoutes {
    */
   static List<EpochTransition> readTransitions(LedgerArchive archive, long knownEpoch, long epoch) {
     return archive.readTransitions(Math.min(knownEpoch, epoch), epoch);
-  }
-
-  private ApiResponse getHead(ApiRequest request) {
-    long knownEpoch = request.getKnownEpoch();
-    gateway.awaitBarrier();
-    return request.createProofResponse(
-        archive
-            .findLatestHead()
-            .map(
-                head ->
-                    HeadResponse.create(
-                        head, readTransitions(archive, knownEpoch, head.header().epoch())))
-            .orElse(HeadResponse.EMPTY));
   }
 
   private ApiResponse getInclusionProof(ApiRequest request) throws InterruptedException {

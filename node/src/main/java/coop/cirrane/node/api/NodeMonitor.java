@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 
 /** Follows the replica's progress, so that other threads can read it or wait for it. */
 final class NodeMonitor implements ReplicaListener {
@@ -172,8 +173,16 @@ final class NodeMonitor implements ReplicaListener {
 
   /** Returns whether the archive holds the entry at {@code ledgerIndex} within {@code waitMs}. */
   boolean awaitEntry(long ledgerIndex, long waitMs) throws InterruptedException {
+    return awaitCondition(() -> archive.getLedgerSize() > ledgerIndex, waitMs);
+  }
+
+  /**
+   * Returns whether {@code condition}, which depends on the latest head, holds within {@code
+   * waitMs}.
+   */
+  boolean awaitCondition(BooleanSupplier condition, long waitMs) throws InterruptedException {
     long deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMs);
-    for (CountDownLatch head = nextHead; archive.getLedgerSize() <= ledgerIndex; head = nextHead) {
+    for (CountDownLatch head = nextHead; !condition.getAsBoolean(); head = nextHead) {
       if (!head.await(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS)) {
         return false;
       }

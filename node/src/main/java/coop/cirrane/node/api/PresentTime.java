@@ -2,6 +2,7 @@ package coop.cirrane.node.api;
 
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;
+import coop.cirrane.core.values.ValueAnswer;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.table.KeyValue;
 import java.time.Instant;
@@ -52,14 +53,36 @@ public record PresentTime(long wallTimeMs, long ledgerTimeMs, Optional<String> c
         && !archive
             .findValueInForce(type, key, latest, Long.MAX_VALUE, wallTimeMs)
             .equals(archive.findValueInForce(type, key, latest, Long.MAX_VALUE, ledgerTimeMs))) {
-      throw new ApiException(
-          ErrorCode.UNAVAILABLE,
-          "this node cannot tell which version of the %s key \"%s\" is in force, because the ledger's time is %d s ahead of the clocks; ask for the value at an explicit time"
-              .formatted(type, key, leadMs / 1_000));
+      throw createLeadError(type, key, leadMs);
     }
     return latest.effectiveMs().orElse(0) > ledgerTimeMs
         ? requireTimeMs("a scheduled value is in force")
         : Math.max(wallTimeMs, ledgerTimeMs);
+  }
+
+  /**
+   * Throws an exception that a route reports as status 503, if a wrong clock or a ledger time that
+   * is ahead would select among the versions of {@code state}.
+   */
+  void checkSelection(ValueAnswer.KeyState state) {
+    Long leadMs = findLedgerLeadMs();
+    if (leadMs != null
+        && state
+            .inForce()
+            .filter(value -> value.version().effectiveMs().orElse(0) > wallTimeMs)
+            .isPresent()) {
+      throw createLeadError(state.key().type(), state.key().key(), leadMs);
+    }
+    if (state.latest().effectiveMs().orElse(0) > ledgerTimeMs) {
+      var _ = requireTimeMs("a scheduled value is in force");
+    }
+  }
+
+  private static ApiException createLeadError(String type, String key, long leadMs) {
+    return new ApiException(
+        ErrorCode.UNAVAILABLE,
+        "this node cannot tell which version of the %s key \"%s\" is in force, because the ledger's time is %d s ahead of the clocks; ask for the value at an explicit time"
+            .formatted(type, key, leadMs / 1_000));
   }
 
   /** Throws an exception that names {@code condition}, if the clock is known to be wrong. */

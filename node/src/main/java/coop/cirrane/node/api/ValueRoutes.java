@@ -11,15 +11,19 @@ import coop.cirrane.core.api.KeyHistory;
 import coop.cirrane.core.api.KeySchedule;
 import coop.cirrane.core.api.ValueResponse;
 import coop.cirrane.core.epoch.Epoch;
-import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.reads.KeySelection;
+import coop.cirrane.core.reads.SettingOverrides;
+import coop.cirrane.core.values.ValueKey;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.table.KeyValue;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
-/** The routes that return the values of keys. */
+/** The routes that report the values of keys. {@link ValueProofRoutes} proves them. */
 final class ValueRoutes {
   private final LedgerArchive archive;
   private final ReplicaGateway gateway;
@@ -46,7 +50,8 @@ final class ValueRoutes {
     gateway.awaitBarrier();
     Epoch epoch = gateway.readState(LedgerState::epoch);
     epoch.getType(type);
-    GovernedSettings settings = new GovernedSettings(archive, epoch.number(), atMs);
+    SettingOverrides settings =
+        new SettingOverrides(new GovernedSettings(archive, epoch.number()), atMs);
     PresentTime present = gateway.readPresentTime();
     return gateway.runQuery(
         request,
@@ -60,7 +65,7 @@ final class ValueRoutes {
       String key,
       long atMs,
       PresentTime present,
-      GovernedSettings settings,
+      SettingOverrides settings,
       long knownEpoch) {
     KeyValue latest =
         archive
@@ -80,7 +85,7 @@ final class ValueRoutes {
                         ErrorCode.NOT_FOUND,
                         "no version of the %s key \"%s\" is in force at %s; its history lists %d"
                             .formatted(type, key, Instant.ofEpochMilli(timeMs), latest.version())));
-    if (settings.isOverridden(type, key, value.value(), value.ledgerIndex())) {
+    if (settings.isOverridden(new ValueKey(type, key), value.value(), value.ledgerIndex())) {
       throw new ApiException(
           ErrorCode.NOT_FOUND,
           "version %d of the %s key \"%s\" is not in force at %s, because a decision under another key has changed or removed that setting"
@@ -99,15 +104,18 @@ final class ValueRoutes {
     String part = checkKey("contains", request.findText("contains").orElse(""));
     int pageSize = request.getPageSize();
     gateway.awaitBarrier();
-    Epoch epoch = gateway.readState(LedgerState::epoch);
-    GovernedSettings settings = new GovernedSettings(archive, epoch.number(), Long.MAX_VALUE);
-    KeySearch search = new KeySearch(archive, settings, prefix, part, pageSize);
-    List<ProposalType> types =
-        request.findText("type").map(name -> List.of(epoch.getType(name))).orElse(epoch.types());
+    Optional<String> type = request.findText("type");
+    type.ifPresent(gateway.readState(LedgerState::epoch)::getType);
+    KeySelection selection =
+        KeySelection.parse(type.orElse(null), prefix, request.findText("from").orElse(null));
     PresentTime present = gateway.readPresentTime();
     return gateway.runQuery(
         request,
-        () -> ApiResponse.createJson(search.findPage(types, request.findText("from"), present)));
+        () -> {
+          try (ScheduleReader reader = new ScheduleReader(archive, present)) {
+            return ApiResponse.createJson(reader.readKeys(selection, part, pageSize));
+          }
+        });
   }
 
   private ApiResponse getHistory(ApiRequest request) throws InterruptedException {
@@ -118,7 +126,8 @@ final class ValueRoutes {
     gateway.awaitBarrier();
     Epoch epoch = gateway.readState(LedgerState::epoch);
     epoch.getType(type);
-    GovernedSettings settings = new GovernedSettings(archive, epoch.number(), Long.MAX_VALUE);
+    SettingOverrides settings =
+        new SettingOverrides(new GovernedSettings(archive, epoch.number()), Long.MAX_VALUE);
     PresentTime present = gateway.readPresentTime();
     return gateway.runQuery(
         request,
@@ -136,7 +145,9 @@ final class ValueRoutes {
                           version ->
                               version.status() == KeyHistory.Status.IN_FORCE
                                       && settings.isOverridden(
-                                          type, key, version.value(), version.ledgerIndex())
+                                          new ValueKey(type, key),
+                                          version.value(),
+                                          version.ledgerIndex())
                                   ? version.withStatus(KeyHistory.Status.REPLACED)
                                   : version)
                       .toList(),
@@ -145,32 +156,36 @@ final class ValueRoutes {
   }
 
   private ApiResponse getSchedules(ApiRequest request) throws InterruptedException {
+    List<ValueKey> keys = parseKeys(request);
+    // Clients of earlier releases refuse an unknown field.
+    boolean includesInForce = request.getBoolean("in_force_version");
+    gateway.awaitBarrier();
+    PresentTime present = gateway.readPresentTime();
+    return gateway.runQuery(
+        request,
+        () -> {
+          List<KeySchedule> schedules = new ArrayList<>();
+          try (ScheduleReader reader = new ScheduleReader(archive, present)) {
+            for (int index = 0; index < keys.size() && reader.hasCapacity(); index++) {
+              KeySchedule schedule =
+                  reader.readSchedule(keys.get(index).type(), keys.get(index).key());
+              schedules.add(includesInForce ? schedule : schedule.withoutInForceVersion());
+            }
+          }
+          return ApiResponse.createJson(new KeySchedule.Page(schedules));
+        });
+  }
+
+  static List<ValueKey> parseKeys(ApiRequest request) {
     KeySchedule.Key[] keys = request.parseBody(KeySchedule.Key[].class);
     checkArgument(
         keys.length >= 1 && keys.length <= ApiLimits.MAX_ITEMS_PER_REQUEST,
         "the body must be an array of 1 to %s keys",
         ApiLimits.MAX_ITEMS_PER_REQUEST);
-    for (KeySchedule.Key key : keys) {
-      checkArgument(
-          key != null && key.type() != null && key.key() != null,
-          "each element must have type and key");
-      Limits.checkIdentifier("type", key.type());
-      var _ = checkKey("key", key.key());
-    }
-    // Clients of earlier releases refuse an unknown field.
-    boolean includesInForce = request.getBoolean("in_force_version");
-    gateway.awaitBarrier();
-    ScheduleReader reader = new ScheduleReader(archive, gateway.readPresentTime());
-    return gateway.runQuery(
-        request,
-        () -> {
-          List<KeySchedule> schedules = new ArrayList<>();
-          for (int index = 0; index < keys.length && reader.hasCapacity(); index++) {
-            KeySchedule schedule = reader.readSchedule(keys[index].type(), keys[index].key());
-            schedules.add(includesInForce ? schedule : schedule.withoutInForceVersion());
-          }
-          return ApiResponse.createJson(new KeySchedule.Page(schedules));
-        });
+    checkArgument(
+        Arrays.stream(keys).allMatch(key -> key != null && key.type() != null && key.key() != null),
+        "each element must have type and key");
+    return Arrays.stream(keys).map(key -> new ValueKey(key.type(), key.key())).toList();
   }
 
   private static String checkKey(String parameterName, String key) {

@@ -18,6 +18,7 @@ import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.node.api.ApiRequest;
 import coop.cirrane.node.api.ApiResponse;
+import coop.cirrane.node.api.PresentTime;
 import coop.cirrane.node.api.ReplicaGateway;
 import coop.cirrane.node.api.Router;
 import coop.cirrane.node.api.ScheduleReader;
@@ -51,12 +52,14 @@ public record BallotRoutes(
     }
     ManualVoting voting = engine.getManualVoting();
     ManualVoting.Selection page = voting.selectPage(after, offset, limit).join();
-    ScheduleReader schedules = new ScheduleReader(archive, gateway.readPresentTime());
+    PresentTime present = gateway.readPresentTime();
     return gateway.runQuery(
         request,
         () -> {
-          ManualVoting.Listing listing =
-              voting.describePage(page, ballot -> addCancelledValues(ballot, schedules));
+          ManualVoting.Listing listing;
+          try (ScheduleReader schedules = new ScheduleReader(archive, present)) {
+            listing = voting.describePage(page, ballot -> addCancelledValues(ballot, schedules));
+          }
           PolicyStatus status = engine.getStatus();
           ObjectNode response = createResponse().put("awaiting_count", page.count());
           Optional.ofNullable(status.policyError())

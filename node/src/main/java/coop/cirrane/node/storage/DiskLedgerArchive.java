@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Strings;
 import coop.cirrane.core.api.EntryBallots;
 import coop.cirrane.core.api.KeyHistory;
-import coop.cirrane.core.api.KeySchedule;
 import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.Block;
@@ -37,6 +36,7 @@ import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.archive.ProofArchive;
 import coop.cirrane.ledger.execution.StateMachine;
 import coop.cirrane.ledger.table.KeyValue;
+import coop.cirrane.ledger.values.ValueView;
 import coop.cirrane.node.disk.ScratchWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -49,7 +49,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -211,9 +210,8 @@ final class DiskLedgerArchive implements LedgerArchive {
   }
 
   @Override
-  public void scanLatestValues(
-      String type, String prefix, String fromKey, BiPredicate<String, KeyValue> visitor) {
-    latestValues.scanValues(type, prefix, fromKey, visitor);
+  public ValueView openValues() {
+    return latestValues.openView();
   }
 
   @Override
@@ -228,11 +226,6 @@ final class DiskLedgerArchive implements LedgerArchive {
       String type, String key, KeyValue latest, long maxEntryTimeMs, long maxEffectiveMs) {
     return new ValueHistory(store, type, key, getLedgerSize())
         .findInForce(latest, maxEntryTimeMs, maxEffectiveMs);
-  }
-
-  @Override
-  public KeySchedule readSchedule(String type, String key, KeyValue latest, long nowMs) {
-    return new ValueHistory(store, type, key, getLedgerSize()).readSchedule(latest, nowMs);
   }
 
   @Override

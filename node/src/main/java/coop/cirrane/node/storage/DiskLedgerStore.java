@@ -313,6 +313,11 @@ public final class DiskLedgerStore implements LedgerStore {
     return database.openSnapshot(Table.STATE);
   }
 
+  /** See {@link BufferedDatabase#openBufferedSnapshot}. */
+  StateSnapshot openBufferedSnapshot() {
+    return database.openBufferedSnapshot(Table.STATE);
+  }
+
   @Override
   public Optional<Block> findBlock(long height) {
     if (!manifest.holdsBlock(height)) {

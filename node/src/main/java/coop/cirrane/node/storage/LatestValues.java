@@ -1,23 +1,19 @@
 package coop.cirrane.node.storage;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.HeaderExtension;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.ledger.execution.StateMachine;
 import coop.cirrane.ledger.state.Tip;
 import coop.cirrane.ledger.table.KeyValue;
+import coop.cirrane.ledger.table.StateSnapshot;
 import coop.cirrane.ledger.table.StateTable;
-import java.nio.charset.StandardCharsets;
+import coop.cirrane.ledger.values.ValueView;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.function.BiPredicate;
 import java.util.function.Function;
 
 /**
@@ -26,10 +22,8 @@ import java.util.function.Function;
  * store's tip is still that of its state afterward. It takes no lock, and so delays no commit.
  */
 record LatestValues(DiskLedgerStore store, StateMachine ledger) {
-  /** A scan reads this many keys of one state, in much less time than a block interval. */
-  private static final int CHUNK_KEY_COUNT = 32;
-
   private static final int MAX_ATTEMPT_COUNT = 5_000;
+  private static final int MAX_VIEW_ATTEMPT_COUNT = 1_000;
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(1);
 
   Optional<KeyValue> findValue(String type, String key) {
@@ -44,64 +38,41 @@ record LatestValues(DiskLedgerStore store, StateMachine ledger) {
         state -> state.values().findLatest(type, key).or(() -> KeyValue.find(store, type, key)));
   }
 
-  /** See {@link LedgerArchive#scanLatestValues}. */
-  void scanValues(
-      String type, String prefix, String fromKey, BiPredicate<String, KeyValue> visitor) {
-    String nextKey = fromKey;
-    while (true) {
-      List<Map.Entry<String, KeyValue>> chunk = readChunk(type, prefix, nextKey);
-      for (Map.Entry<String, KeyValue> item : chunk) {
-        if (!visitor.test(item.getKey(), item.getValue())) {
-          return;
+  /** See {@link LedgerArchive#openValues}. */
+  ValueView openView() {
+    for (int attemptCount = 0; attemptCount < MAX_VIEW_ATTEMPT_COUNT; attemptCount++) {
+      Head head = store.findLatestHead().orElse(null);
+      Optional<Digest> root =
+          Optional.ofNullable(head)
+              .flatMap(latest -> latest.header().extension())
+              .map(HeaderExtension::valueRoot);
+      if (head == null || root.isEmpty()) {
+        throw new HistoryUnavailableException(
+            "this node holds no block of rules version 4 yet, which the map of values needs");
+      }
+      StateSnapshot snapshot = store.openBufferedSnapshot();
+      ValueView view = null;
+      try {
+        view =
+            ledger
+                .findEngine()
+                .flatMap(engine -> engine.getFinalizedState().values().findProver(snapshot))
+                .filter(prover -> prover.root().equals(root.get()))
+                .map(prover -> new ValueView(head, prover, snapshot))
+                .orElse(null);
+        if (view != null) {
+          return view;
+        }
+      } finally {
+        if (view == null) {
+          snapshot.close();
         }
       }
-      if (chunk.size() < CHUNK_KEY_COUNT) {
-        return;
-      }
-      nextKey = chunk.getLast().getKey() + '\0';
+      store.checkUsable();
+      Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
     }
-  }
-
-  private List<Map.Entry<String, KeyValue>> readChunk(String type, String prefix, String fromKey) {
-    if (ledger.findEngine().isEmpty()) {
-      List<Map.Entry<String, KeyValue>> rows = readRows(type, prefix, fromKey);
-      if (ledger.findEngine().isEmpty()) {
-        return rows;
-      }
-    }
-    return readState(
-        state -> {
-          List<Map.Entry<String, KeyValue>> items =
-              new ArrayList<>(state.values().listLatest(type, prefix, fromKey, CHUNK_KEY_COUNT));
-          if (!isMapComplete(state)) {
-            items.addAll(readRows(type, prefix, fromKey));
-            items.sort(
-                Comparator.comparing(
-                    item -> item.getKey().getBytes(StandardCharsets.UTF_8),
-                    Arrays::compareUnsigned));
-          }
-          return items.subList(0, Math.min(items.size(), CHUNK_KEY_COUNT));
-        });
-  }
-
-  private static boolean isMapComplete(EngineState state) {
-    return state
-        .findHeader()
-        .flatMap(BlockHeader::extension)
-        .filter(HeaderExtension::isValueMapComplete)
-        .isPresent();
-  }
-
-  /** Reads the values of rules versions 1 to 3. */
-  private List<Map.Entry<String, KeyValue>> readRows(String type, String prefix, String fromKey) {
-    List<Map.Entry<String, KeyValue>> rows = new ArrayList<>();
-    KeyValue.scan(
-        store,
-        type,
-        prefix,
-        fromKey,
-        (key, value) -> rows.add(Map.entry(key, value)) && rows.size() < CHUNK_KEY_COUNT);
-    return rows;
+    throw new HistoryUnavailableException(
+        "this node's state is ahead of its latest head, because it is catching up");
   }
 
   private <T> T readState(Function<EngineState, T> read) {

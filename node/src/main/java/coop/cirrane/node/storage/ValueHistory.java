@@ -1,22 +1,17 @@
 package coop.cirrane.node.storage;
 
-import com.google.common.collect.EvictingQueue;
 import com.google.common.primitives.Longs;
 import coop.cirrane.core.api.KeyHistory;
-import coop.cirrane.core.api.KeySchedule;
 import coop.cirrane.core.proposal.SignedProposal;
-import coop.cirrane.core.proposal.ValueSchedule;
 import coop.cirrane.ledger.archive.EntryDetails;
 import coop.cirrane.ledger.archive.EntryFilter;
 import coop.cirrane.ledger.archive.EntryPage;
-import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.table.KeyValue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiPredicate;
-import java.util.stream.Stream;
 
 /**
  * Finds when the versions of a key are in force. Versions without an effective time come into force
@@ -65,41 +60,6 @@ final class ValueHistory {
     // Missing history could hold a later version whose effective time has come.
     reader.checkHeld(Math.max(0, ledgerIndex), ledgerSize);
     return ledgerIndex < 0 ? Optional.empty() : Optional.of(readValue(ledgerIndex));
-  }
-
-  /** See {@link LedgerArchive#readSchedule}. */
-  KeySchedule readSchedule(KeyValue latest, long nowMs) {
-    if (latest.effectiveMs().orElse(0) <= nowMs) {
-      return KeySchedule.EMPTY;
-    }
-    try {
-      Optional<KeyValue> inForce = findInForce(latest, Long.MAX_VALUE, nowMs);
-      long inForceIndex = inForce.map(KeyValue::ledgerIndex).orElse(-1L);
-      // The scan goes from the latest time to the earliest, and the queue keeps the earliest.
-      EvictingQueue<Long> indexes = EvictingQueue.create(KeySchedule.MAX_VERSION_COUNT - 1);
-      long[] endMs = {latest.effectiveMs().getAsLong()};
-      boolean[] isComplete = {true};
-      scanDatedVersions(
-          inForceIndex + 1,
-          Math.min(ledgerSize, latest.ledgerIndex()),
-          (ledgerIndex, effectiveMs) -> {
-            if (!ValueSchedule.isCancelled(effectiveMs, endMs[0])) {
-              endMs[0] = effectiveMs;
-              isComplete[0] &= indexes.remainingCapacity() > 0;
-              indexes.add(ledgerIndex);
-            }
-            return true;
-          });
-      return new KeySchedule(
-          Stream.concat(
-                  List.copyOf(indexes).reversed().stream().map(this::readValue), Stream.of(latest))
-              .map(KeyValue::toScheduledVersion)
-              .toList(),
-          isComplete[0],
-          inForce.map(KeyValue::version).orElse(0L));
-    } catch (HistoryUnavailableException _) {
-      return new KeySchedule(List.of(latest.toScheduledVersion()), false);
-    }
   }
 
   /** See {@link LedgerArchive#readHistory}. */

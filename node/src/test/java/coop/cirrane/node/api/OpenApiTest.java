@@ -112,6 +112,10 @@ class OpenApiTest {
     call(200, "/v1/proposals/dry-run", extended.proposal());
     call(200, "/v1/proposals?wait_ms=60000", extended);
     call(200, "/v1/schedules", List.of(Map.of("type", ProposalType.DISPATCH_RULE, "key", "a")));
+    call(
+        200,
+        "/v1/proofs/schedules",
+        List.of(Map.of("type", ProposalType.DISPATCH_RULE, "key", "a")));
     call(202, "/v1/proposals", open);
     call(
         202,
@@ -141,6 +145,10 @@ class OpenApiTest {
             "/v1/keys?type=weight_change&from=weight_change%20a",
             "/v1/values?type=dispatch_rule&key=b&at_ms=9000000000000",
             "/v1/history?type=dispatch_rule&key=b&before=99&limit=5",
+            "/v1/head?max_age_ms=60000&allow_stale=false",
+            "/v1/proofs/value?type=dispatch_rule&key=b&time_ms=9000000000000",
+            "/v1/proofs/keys?type=dispatch_rule&prefix=&schedules=true&limit=2",
+            "/v1/proofs/history?type=dispatch_rule&key=b&allow_stale=true",
             "/v1/events?from=0",
             "/v1/values?type=weight_change&key=node-4",
             "/v1/proofs/inclusion?index=0&size=2",

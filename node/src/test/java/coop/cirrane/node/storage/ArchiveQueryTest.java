@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.ImmutableList;
 import coop.cirrane.core.api.KeyHistory;
-import coop.cirrane.core.api.KeySchedule;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
@@ -34,7 +33,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the indexed queries with a scan of a random ledger that spans three index chunks. */
@@ -181,7 +179,7 @@ class ArchiveQueryTest {
   }
 
   @Test
-  void schedulesAndHistoriesAgreeWithTheValueInForce() {
+  void historiesAgreeWithTheValueInForce() {
     for (String type : TYPES) {
       for (String key : KEYS) {
         List<KeyValue> versions = listVersions(type, key);
@@ -202,14 +200,12 @@ class ArchiveQueryTest {
     LongFunction<Optional<KeyValue>> findAt =
         timeMs -> archive.findValueInForce(type, key, versions.getLast(), timeMs, timeMs);
     List<KeyHistory.Status> expected = new ArrayList<>();
-    List<KeySchedule.Version> scheduled = new ArrayList<>();
     for (KeyValue value : versions) {
       long startMs = value.effectiveMs().orElse(value.changedMs());
       if (!findAt.apply(startMs).equals(Optional.of(value))) {
         expected.add(KeyHistory.Status.CANCELLED);
       } else if (startMs > nowMs) {
         expected.add(KeyHistory.Status.SCHEDULED);
-        scheduled.add(value.toScheduledVersion());
       } else {
         expected.add(
             findAt.apply(nowMs).equals(Optional.of(value))
@@ -224,12 +220,6 @@ class ArchiveQueryTest {
       endIndex = page.nextIndex();
     }
     assertEquals(expected, actual.reversed());
-    assertEquals(
-        new KeySchedule(
-            scheduled,
-            true,
-            scheduled.isEmpty() ? null : findAt.apply(nowMs).map(KeyValue::version).orElse(0L)),
-        archive.readSchedule(type, key, versions.getLast(), nowMs));
   }
 
   private static List<KeyValue> listVersions(String type, String key) {
@@ -247,15 +237,6 @@ class ArchiveQueryTest {
       }
     }
     return versions;
-  }
-
-  @ParameterizedTest
-  @CsvSource({"a, '', a|ab|abc", "a, aa, ab|abc", "sü, b, süd|süd 2", "a, b, ''"})
-  void listsKeysByPrefix(String prefix, String fromKey, String expectedKeys) {
-    List<String> keys = new ArrayList<>();
-    archive.scanLatestValues(
-        ProposalType.DISPATCH_RULE, prefix, fromKey, (key, _) -> keys.add(key));
-    assertEquals(expectedKeys, String.join("|", keys));
   }
 
   @ParameterizedTest

@@ -223,11 +223,9 @@ class ProofArchiveTest {
         ExecutorService thread = Executors.newSingleThreadExecutor()) {
       Runnable checkKeys =
           () -> {
-            List<String> keys = new ArrayList<>();
             LedgerArchive archive = storage.getArchive();
-            archive.scanLatestValues(TYPE, "key-4", "key-42", (key, _) -> keys.add(key));
-            assertEquals(expected, keys);
-            keys.forEach(key -> assertTrue(archive.findLatestValue(TYPE, key).isPresent(), key));
+            expected.forEach(
+                key -> assertTrue(archive.findLatestValue(TYPE, key).isPresent(), key));
           };
       for (long height = 7; height <= ledger.getHeight(); height++) {
         ledger.copyBlocks(storage.getLedger(), Math.max(6, height - 1));

@@ -10,6 +10,7 @@ import java.io.Flushable;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -167,6 +168,54 @@ public final class BufferedDatabase {
     }
   }
 
+  /**
+   * Like {@link #openSnapshot}, without a flush or a sync. It can hold rows that a power loss
+   * erases, and it keeps the present buffers in memory until it is closed.
+   */
+  public StateSnapshot openBufferedSnapshot(Table table) {
+    List<Generation> held;
+    StateSnapshot stored;
+    // RocksDB may or may not hold the generation of a running flush, but none after it.
+    synchronized (this) {
+      stored = database.openSnapshot(table);
+      held = acquireGenerations();
+    }
+    StateReader view = layBuffersOver(stored, held, table);
+    List<AtomicInteger> readerCounts = held.stream().map(Generation::readerCount).toList();
+    return new StateSnapshot() {
+      private final AtomicBoolean isClosed = new AtomicBoolean();
+
+      @Override
+      public byte @Nullable [] getState(byte[] key) {
+        return view.getState(key);
+      }
+
+      @Override
+      public void scanState(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
+        if (Arrays.compareUnsigned(fromKey, toKey) < 0) {
+          view.scanState(fromKey, toKey, visitor);
+        }
+      }
+
+      @Override
+      public void close() {
+        if (isClosed.compareAndSet(false, true)) {
+          readerCounts.forEach(AtomicInteger::decrementAndGet);
+          stored.close();
+        }
+      }
+    };
+  }
+
+  private static StateReader layBuffersOver(
+      StateReader stored, List<Generation> held, Table table) {
+    StateReader view = stored;
+    for (Generation generation : held.reversed()) {
+      view = generation.buffers.get(table.ordinal()).layOver(view);
+    }
+    return view;
+  }
+
   public StateReader getReader(Table table) {
     StateReader stored = database.getReader(table);
     return new StateReader() {
@@ -174,7 +223,7 @@ public final class BufferedDatabase {
       public byte @Nullable [] getState(byte[] key) {
         List<Generation> held = acquireGenerations();
         try {
-          return createView(held).getState(key);
+          return layBuffersOver(stored, held, table).getState(key);
         } finally {
           releaseGenerations(held);
         }
@@ -185,19 +234,11 @@ public final class BufferedDatabase {
         if (Arrays.compareUnsigned(fromKey, toKey) < 0) {
           List<Generation> held = acquireGenerations();
           try {
-            createView(held).scanState(fromKey, toKey, visitor);
+            layBuffersOver(stored, held, table).scanState(fromKey, toKey, visitor);
           } finally {
             releaseGenerations(held);
           }
         }
-      }
-
-      private StateReader createView(List<Generation> held) {
-        StateReader view = stored;
-        for (int index = held.size() - 1; index >= 0; index--) {
-          view = held.get(index).buffers.get(table.ordinal()).layOver(view);
-        }
-        return view;
       }
     };
   }
