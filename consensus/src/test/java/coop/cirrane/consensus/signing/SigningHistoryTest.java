@@ -47,6 +47,8 @@ class SigningHistoryTest {
     history.raiseFloor(new EpochView(0, 32));
 
     assertEquals(List.of(kept), history.getVotes(0));
+    assertFalse(history.covers(new EpochView(0, 31)));
+    assertTrue(history.covers(new EpochView(0, 32)));
   }
 
   @Test
