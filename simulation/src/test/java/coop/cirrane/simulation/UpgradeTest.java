@@ -204,7 +204,15 @@ class UpgradeTest extends CastingClusterTest {
               return !(message instanceof Message.Consent);
             });
     cluster.getNodes().forEach(SimulatedNode::start);
-    cluster.runUntilReady(TIMEOUT);
+    cluster.runUntil(
+        "all nodes await the upgrade",
+        TIMEOUT,
+        () ->
+            cluster.getNodes().stream()
+                .allMatch(
+                    node ->
+                        node.isRunning()
+                            && node.getStatus().phase() == ReplicaStatus.Phase.UPGRADING));
     rotateLeaderUntil(leader -> leader.isHonest());
     rotateLeaderUntil(leader -> !leader.isHonest());
     Ledger old =

@@ -41,6 +41,9 @@ final class PendingRecords {
     private long sentMs;
     private long sentWindow;
 
+    /** The last window whose leader got the record when it was signed. */
+    private long firstWindow;
+
     PendingRecord(TokenBucket bucket, RangeChoices choices, List<PageChoices> pages) {
       this.bucket = bucket;
       this.choices = choices;
@@ -86,6 +89,7 @@ final class PendingRecords {
     record.signedMs = epoch.context().getNowMs();
     record.sentMs = record.signedMs;
     record.sentWindow = targets.lastWindow();
+    record.firstWindow = record.sentWindow;
     epoch.sender().sendRecords(List.of(signed), targets);
   }
 
@@ -146,7 +150,7 @@ final class PendingRecords {
   private void checkArrival(PendingRecord record, LeaderTargets targets) {
     long window = targets.currentWindow();
     if (record.bucket != TokenBucket.LATE
-        && targets.getArrivalWindow(record.sentWindow) < window
+        && targets.getArrivalWindow(record.firstWindow) < window
         && missedWindow != window) {
       hasMissedTwice = missedWindow == window - 1;
       missedWindow = window;

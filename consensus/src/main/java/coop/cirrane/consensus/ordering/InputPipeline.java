@@ -111,9 +111,11 @@ public final class InputPipeline {
     }
   }
 
-  /** The blocks of an epoch of rules versions 1 to 3 take no input. */
+  /**
+   * The blocks of an epoch of rules versions 1 to 3 take no input, and version 1 gets no empty one.
+   */
   private boolean isAllowed(Inputs inputs) {
-    return !isBeforeUpgrade() || inputs.equals(Inputs.NONE);
+    return !isBeforeUpgrade() || (inputs.equals(Inputs.NONE) && !context.epoch.isVersion1());
   }
 
   private boolean isBeforeUpgrade() {
@@ -145,7 +147,7 @@ public final class InputPipeline {
    */
   boolean needsBlock(int senderIndex, Inputs input, LedgerState tip) {
     if (input.equals(Inputs.NONE)) {
-      return mempool.proposals.isEmptyBlockExpected(tip);
+      return isAllowed(input) && mempool.proposals.isEmptyBlockExpected(tip);
     }
     if (!isAllowed(input)
         || !input.records().stream()

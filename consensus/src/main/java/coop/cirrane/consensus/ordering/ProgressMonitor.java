@@ -100,6 +100,7 @@ public final class ProgressMonitor {
         || escalatedInput.isPresent()
         || consents.hasRequiredWeight()
         || (certificates.getFinalizedView() == certificates.getCommittedView()
+            && !context.epoch.isVersion1()
             && (finalized.hasQueuedWork() || finalized.hasDueExpiry(expiryTimeMs)));
   }
 }

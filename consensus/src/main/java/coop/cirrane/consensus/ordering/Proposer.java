@@ -262,12 +262,15 @@ public final class Proposer {
     }
   }
 
-  /** Under rules versions 1 to 3, a block is the upgrade or has no input. */
+  /**
+   * Under rules versions 1 to 3, a block is the upgrade or has no input. The latter would take
+   * version 1 to version 2, without the consent.
+   */
   private void proposeBeforeUpgrade(
       LedgerState parent, long view, long timestampMs, boolean isRequired) {
     Ledger ledger = context.replica.ledger();
     Optional<UpgradeConsent> consent = consents.findConsent().filter(_ -> allowsInputs(parent));
-    if (consent.isPresent() || isRequired) {
+    if (consent.isPresent() || (isRequired && !context.epoch.isVersion1())) {
       ExecutedBlock executed =
           consent.isPresent()
               ? ledger.buildUpgrade(parent, view, context.selfIndex, timestampMs, consent.get())

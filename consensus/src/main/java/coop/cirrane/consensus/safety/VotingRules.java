@@ -41,13 +41,15 @@ public final class VotingRules {
 
   /**
    * The block must be durable, so that it can be fetched after every node has lost power. An epoch
-   * of rules version 1 is extended only by a boundary that upgrades it, or by a tail block.
+   * of rules version 1 is extended only by the upgrade, or by a tail block.
    */
   public static boolean mayNotarize(
       PendingBlock block, BlockTree tree, CertificateStore certificates, OwnVotes votes) {
     return isOpenForNotarize(block.view(), certificates, votes)
         && block.getExecuted() != null
-        && (block.header().isTail() || !block.getExecuted().state().needsUpgrade())
+        && (block.header().isTail()
+            || block.block().hasParts()
+            || !block.getExecuted().epoch().isVersion1())
         && block.hasValidSignatures()
         && block.isDurable()
         && hasSafeParent(block.header(), tree, certificates, votes);

@@ -13,7 +13,9 @@ import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.SignedBlock;
+import coop.cirrane.core.block.UpgradeConsent;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.Statement;
@@ -109,16 +111,31 @@ class VotingRulesTest {
   }
 
   @Test
-  void extendsAVersion1EpochOnlyWithTheBoundaryThatUpgradesIt() {
+  void extendsAVersion1EpochOnlyWithTheUpgrade() {
     fixture =
         new SafetyFixture(TestChain.createVersion1(TestNetwork.createModelled(10, 10, 10, 10)));
     Block oldBlock = fixture.buildBlock(0).block();
-    installVersion2();
-
+    installLatestRelease();
     PendingBlock ordinary = addCheckedBlock(oldBlock);
     assertNotNull(ordinary.getExecuted());
     assertFalse(mayNotarize(ordinary));
-    assertTrue(mayNotarize(addCheckedBlock(fixture.buildBlock(0).block())));
+    PendingBlock boundaryToVersion2 = addCheckedBlock(fixture.buildBlock(0).block());
+    assertTrue(boundaryToVersion2.header().closesEpoch());
+    assertFalse(mayNotarize(boundaryToVersion2));
+    Attestation.Aggregate signed =
+        fixture.network.attestAggregate(
+            fixture.epoch, UpgradeConsent.toSignedBytes(fixture.epoch.id()), 0, 1, 2, 3);
+    ExecutedBlock upgrade =
+        fixture
+            .chain
+            .ledger()
+            .buildUpgrade(
+                fixture.chain.getState(),
+                0,
+                fixture.getLeader(0),
+                TestChain.START_TIME_MS,
+                new UpgradeConsent(signed.signers(), signed.signature()));
+    assertTrue(mayNotarize(addCheckedBlock(upgrade.block())));
   }
 
   @Test
@@ -126,7 +143,7 @@ class VotingRulesTest {
     fixture =
         new SafetyFixture(TestChain.createVersion1(TestNetwork.createModelled(10, 10, 10, 10)));
     Block boundary = fixture.buildBoundaryBlock().block();
-    installVersion2();
+    installLatestRelease();
     fixture.addBlock(boundary);
     fixture.addNotarization(boundary);
     long view = boundary.view() + 1;
@@ -311,8 +328,8 @@ class VotingRulesTest {
     assertEquals(2, VotingRules.computeFirstProposableWindow(history, 0, 0));
   }
 
-  private void installVersion2() {
-    fixture.chain.installRelease(RulesVersion.SECOND);
+  private void installLatestRelease() {
+    fixture.chain.installRelease(RulesVersion.LATEST);
     fixture = new SafetyFixture(fixture.chain);
   }
 

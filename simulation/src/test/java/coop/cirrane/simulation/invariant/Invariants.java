@@ -446,9 +446,11 @@ public final class Invariants {
     } else {
       Block block = executed.block();
       Violation.check(
-          releasedHashes.contains(block.hash()) || block.hasPart(BodyPart.Upgrade.class),
+          releasedHashes.contains(block.hash())
+              || block.hasPart(BodyPart.Upgrade.class)
+              || (!epoch.isVersion1() && block.getBody().countInputs() == 0),
           Kind.UNJUSTIFIED_VOTE,
-          "%s is a new block of rules version %d, and no upgrade",
+          "%s is a new block of rules version %d, and neither the upgrade nor empty",
           block,
           epoch.rulesVersion());
       tally.addReleasedBlock(epoch, executed);
