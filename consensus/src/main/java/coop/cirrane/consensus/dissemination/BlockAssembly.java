@@ -1,5 +1,7 @@
 package coop.cirrane.consensus.dissemination;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import coop.cirrane.consensus.dissemination.PartStore.HeldPart;
 import coop.cirrane.consensus.host.EpochContext;
@@ -147,7 +149,9 @@ final class BlockAssembly {
   Optional<SignedBlock> assembleBlock() {
     return findParts()
         .filter(parts -> parts.stream().allMatch(held -> held.segment() != null))
-        .flatMap(parts -> outline.assemble(Lists.transform(parts, HeldPart::segment)));
+        .flatMap(
+            parts ->
+                outline.assemble(Lists.transform(parts, held -> requireNonNull(held.segment()))));
   }
 
   /**

@@ -325,7 +325,7 @@ public final class Recovery {
         .isBefore(firstView)) {
       return OptionalLong.empty();
     }
-    startJournalIfUnusable(attempt, rejoinView);
+    startJournalIfUnusable(rejoinView);
     return complete(attempt, Basis.REJOINED, "rejoined at " + firstView)
         ? OptionalLong.of(firstView.epoch() == epochNumber ? firstView.view() : 0)
         : OptionalLong.empty();
@@ -374,12 +374,11 @@ public final class Recovery {
     if (!current.answers.isStalled()) {
       return OptionalLong.empty();
     }
-    startJournalIfUnusable(current, rejoinView);
+    startJournalIfUnusable(rejoinView);
     return resumeIfAllowed(current);
   }
 
-  private void startJournalIfUnusable(Attempt current, EpochView rejoinView) {
-
+  private void startJournalIfUnusable(EpochView rejoinView) {
     if (!history.isUsable()) {
       startJournal(RestartRules.computeRejoinFloor(rejoinView));
     }
