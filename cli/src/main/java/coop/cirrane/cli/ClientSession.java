@@ -3,13 +3,17 @@ package coop.cirrane.cli;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.ClientContext;
 import coop.cirrane.client.Freshness;
+import coop.cirrane.core.api.DryRunResult;
+import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.core.receipt.VerifiedReceipt;
 import coop.cirrane.crypto.NativeSignatureScheme;
+import coop.cirrane.ledger.state.ProposalRules;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -101,6 +105,19 @@ public final class ClientSession implements AutoCloseable {
   /** Makes a call with the remaining time as its timeout, and waits for its result. */
   public <T> T call(BiFunction<CirraneClient, Duration, CompletableFuture<T>> startCall) {
     return await(startCall.apply(client, getRemainingTime()));
+  }
+
+  /**
+   * Returns the forecast for {@code proposal}. The ledger's own check overrules a false refusal of
+   * its value.
+   */
+  public CompletableFuture<DryRunResult> previewProposal(Proposal proposal, Duration callTimeout) {
+    return client.previewProposal(
+        proposal,
+        refusal ->
+            refusal.code() == ErrorCode.INVALID_VALUE
+                && ProposalRules.checkValue(proposal).isEmpty(),
+        callTimeout);
   }
 
   /** Waits for {@code result}, and throws its failure unwrapped. */

@@ -1,68 +1,65 @@
 package coop.cirrane.cli;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.base.Suppliers;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.EntryQuery;
+import coop.cirrane.client.HeightReader;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.EntryList;
+import coop.cirrane.core.api.HeadResponse;
 import coop.cirrane.core.api.ProvenEntry;
 import coop.cirrane.core.block.EpochTransition;
+import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
-import coop.cirrane.core.epoch.SnapshotChange;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 
-/** Reads all verified entries of a query from a node. */
+/** Reads all verified entries of a query at one height. */
 public final class EntryPages {
+  /** The head at which the entries were read, and how far they are proved complete. */
+  public record Result(HeadResponse head, Provenances provenances) {}
+
   private EntryPages() {}
 
   /**
-   * Passes each match of a forward query before {@code endIndex} to {@code visitor}, with the epoch
-   * of its entry. The next page is in flight meanwhile, and {@code timeout} applies to each
-   * request.
+   * Passes each match of a forward query before {@code endIndex} to {@code visitor}, with its
+   * {@link Entry#getWeightEpoch weight epoch}. The next page is in flight meanwhile, and {@code
+   * timeout} applies to each page.
    */
-  public static void visitEntries(
+  public static Result visitEntries(
       CirraneClient client,
       EntryQuery query,
       long endIndex,
       Duration timeout,
       BiConsumer<ProvenEntry, Epoch> visitor) {
-    Epoch epoch = ClientSession.await(client.getEpoch(0, timeout));
-    List<EpochTransition> transitions = List.of();
-    EntryQuery nextQuery = query;
+    HeightReader reader = client.createReader();
+    Result result = new Result(ClientSession.await(reader.getHead(timeout)), new Provenances());
+    Supplier<List<EpochTransition>> transitions =
+        Suppliers.memoize(
+            () -> ClientSession.await(client.getTransitions(result.head.epoch(), timeout)));
+    WeightEpochs epochs =
+        new WeightEpochs(
+            ClientSession.await(client.getEpoch(0, timeout)),
+            number -> transitions.get().get(number).changes());
     CompletableFuture<EntryList> request =
-        client.listEntries(query.withRange(query.fromIndex(), ApiLimits.MAX_PAGE_SIZE), timeout);
+        reader.listEntries(query.withRange(query.fromIndex(), ApiLimits.MAX_PAGE_SIZE), timeout);
     while (request != null) {
       EntryList page = ClientSession.await(request);
+      result.provenances.addAnswer(page.provenance());
       Long nextIndex = page.nextIndex();
-      if (!page.entries().isEmpty()) {
-        nextQuery = query.withoutFirstBound();
-      }
       request =
           nextIndex == null || nextIndex >= endIndex
               ? null
-              : client.listEntries(
-                  nextQuery.withRange(nextIndex, ApiLimits.MAX_PAGE_SIZE), timeout);
+              : reader.listEntries(query.withRange(nextIndex, ApiLimits.MAX_PAGE_SIZE), timeout);
       for (ProvenEntry item : page.entries()) {
-        if (item.entry().index() >= endIndex) {
-          return;
+        if (item.entry().index() < endIndex) {
+          visitor.accept(item, epochs.getEpoch(item.entry()));
         }
-        if (transitions.size() < item.entry().epoch()) {
-          long headEpoch = requireNonNull(page.proof()).head().header().epoch();
-          transitions = ClientSession.await(client.getTransitions(headEpoch, timeout));
-        }
-        while (epoch.number() < item.entry().epoch()) {
-          List<SnapshotChange> changes = transitions.get(Math.toIntExact(epoch.number())).changes();
-          epoch =
-              new Epoch(
-                  epoch.genesis(),
-                  SnapshotChange.applyAll(epoch.snapshot(), epoch.number() + 1, changes));
-        }
-        visitor.accept(item, epoch);
       }
     }
+    return result;
   }
 }

@@ -3,16 +3,11 @@ package coop.cirrane.client;
 import static coop.cirrane.core.receipt.VerificationException.check;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.Comparators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import coop.cirrane.core.api.EntryList;
 import coop.cirrane.core.api.EpochResponse;
-import coop.cirrane.core.api.HeadProof;
 import coop.cirrane.core.api.HeadResponse;
 import coop.cirrane.core.api.MerklePath;
-import coop.cirrane.core.api.OpenBallots;
-import coop.cirrane.core.api.OpenProposalList;
-import coop.cirrane.core.api.ProvenEntry;
 import coop.cirrane.core.api.SubmissionResult;
 import coop.cirrane.core.api.Tally;
 import coop.cirrane.core.api.TallyResponse;
@@ -21,28 +16,29 @@ import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.block.ReadPoint;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Domain;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
-import coop.cirrane.core.merkle.MerkleHashes;
 import coop.cirrane.core.merkle.MerkleProofs;
-import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.ConsistencyProof;
+import coop.cirrane.core.receipt.LateBallot;
+import coop.cirrane.core.receipt.OpenBallots;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.core.receipt.VerificationException;
+import coop.cirrane.core.receipt.VerifiedLegacyReceipt;
+import coop.cirrane.core.receipt.VerifiedRangeReceipt;
 import coop.cirrane.core.receipt.VerifiedReceipt;
-import coop.cirrane.crypto.NativeSignatureScheme;
-import coop.cirrane.crypto.SignatureScheme;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that a node's answers are authentic and that they answer the question. Thread-safe. */
 final class AnswerVerifier {
-  private static final SignatureScheme SCHEME = NativeSignatureScheme.INSTANCE;
 
   private final ClientContext context;
   private final ReceiptVerifier verifier;
@@ -171,106 +167,60 @@ final class AnswerVerifier {
                     "the transitions do not lead to the snapshot of epoch " + number));
   }
 
-  TallyResponse verifyTally(TallyResponse response, Digest proposalId) {
-    Tally tally = response.tally();
-    Tally expected =
-        response.receipt() == null
-            ? recountOpenBallots(
-                requireNonNull(response.openBallots(), "open_ballots is missing"), tally.epoch())
-            : recountReceipt(verifyReceipt(response.receipt(), proposalId), response);
+  TallyResponse verifyTally(TallyResponse response, Digest proposalId, ReadPoint point) {
+    Tally expected;
+    long openingHeight;
+    if (response.receipt() == null) {
+      OpenBallots open = requireNonNull(response.openBallots(), "open_ballots is missing");
+      OpenBallots.Count count = verifier.verify(open, point);
+      expected =
+          Tally.create(
+              count.epoch(), open.proposal(), null, count.choicesByNode(), count.choicesByNode());
+      openingHeight = open.openingHeader().height();
+    } else {
+      expected =
+          recountReceipt(
+              verifyReceipt(response.receipt(), proposalId), response.lateBallots(), point);
+      openingHeight = response.receipt().openingHeader().height();
+    }
     check(
-        tally.equals(expected) && tally.proposalId().equals(proposalId),
+        response.tally().equals(expected) && expected.proposalId().equals(proposalId),
         "the tally differs from the ballots on proposal %s",
         proposalId);
+    List<Long> heights = response.recordHeights();
+    check(
+        response.height() == point.height()
+            && heights.size() == response.listUncountedRecords().size()
+            && Comparators.isInOrder(heights, Comparator.naturalOrder())
+            && heights.stream()
+                .allMatch(height -> height > openingHeight && height <= point.height()),
+        "the tally is not of height %s, or its record_heights are invalid",
+        point.height());
     return response;
   }
 
-  private Tally recountReceipt(VerifiedReceipt receipt, TallyResponse response) {
-    ChoiceVector lateChoices = verifier.verifyLateBallots(receipt, response.lateBallots());
+  private Tally recountReceipt(
+      VerifiedReceipt receipt, List<LateBallot> lateBallots, ReadPoint point) {
+    check(
+        receipt.entry().index() < point.ledgerSize(),
+        "entry %s is after height %s",
+        receipt.entry().index(),
+        point.height());
+    ChoiceVector allChoices =
+        switch (receipt) {
+          case VerifiedLegacyReceipt legacy -> verifier.verifyLateBallots(legacy, lateBallots);
+          case VerifiedRangeReceipt range -> {
+            check(
+                lateBallots.isEmpty(),
+                "a receipt of rules version 4 holds its late ballots itself");
+            yield range.allChoicesByNode();
+          }
+        };
     return Tally.create(
         new Epoch(verifier.genesis(), receipt.snapshot()),
         receipt.proposal(),
         receipt.entry(),
         receipt.choicesByNode(),
-        lateChoices);
-  }
-
-  /** Requires verified transitions. The verifier remembers only the recent epochs. */
-  private Epoch getEpoch(long number, List<EpochTransition> transitions) {
-    Epoch epoch =
-        verifier
-            .findEpoch(number)
-            .orElseGet(
-                () ->
-                    verifier.verifyTransitions(
-                        transitions.stream()
-                            .filter(
-                                transition -> transition.closingHead().header().epoch() < number)
-                            .toList()));
-    check(epoch.number() == number, "the transitions to epoch %s are missing", number);
-    return epoch;
-  }
-
-  private Tally recountOpenBallots(OpenBallots open, long epochNumber) {
-    BlockHeader header = open.openingHeader();
-    Digest openingHash = header.computeHash();
-    checkSignatures(List.of(open.proposal()));
-    verifier.verifyTransitions(open.transitions());
-    Epoch epoch = getEpoch(epochNumber, open.transitions());
-    check(
-        MerkleProofs.verifyInclusion(
-            MerkleHashes.hashLeaf(open.proposal().id()),
-            open.position(),
-            header.batchSize(),
-            open.batchPath(),
-            header.batchRoot()),
-        "batch_path does not lead from position %s to the opening header's batch_root",
-        open.position());
-    check(
-        open.ballots().stream()
-            .allMatch(
-                record ->
-                    record.fitsBatchSize(header.batchSize())
-                        && record.verify(SCHEME, epoch, openingHash)),
-        "a ballot signature is invalid");
-    return open.toTally(epoch);
-  }
-
-  void verifyOpenProposals(OpenProposalList list, EntryQuery query) {
-    check(
-        list.proposals().size() <= query.pageSize(), "the page exceeds limit %s", query.pageSize());
-    check(
-        list.proposals().stream()
-            .allMatch(
-                item ->
-                    item.proposal().id().equals(item.proposalId())
-                        && query.matchesProposal(item.proposal().proposal())),
-        "the list does not match the query");
-    checkSignatures(Lists.transform(list.proposals(), OpenProposalList.Item::proposal));
-  }
-
-  private void checkSignatures(List<SignedProposal> proposals) {
-    check(
-        SignedProposal.verifyAll(SCHEME, verifier.genesis().ledgerId(), proposals),
-        "a member signature is invalid");
-  }
-
-  EntryList verifyEntries(EntryList list, PageRules rules) {
-    EntryQuery query = rules.query();
-    rules.checkOrder(list);
-    for (ProvenEntry item : list.entries()) {
-      check(query.matches(item), "entry %s does not match the query", item.entry().index());
-      check(
-          !query.hasBallots() || item.proposal() == null || item.ballots() != null,
-          "entry %s lacks its ballots",
-          item.entry().index());
-    }
-    if (!list.entries().isEmpty()) {
-      HeadProof proof = requireNonNull(list.proof(), "proof is missing");
-      verifier.verifyHead(proof.head(), proof.transitions());
-      list.checkEntries(SCHEME, verifier.genesis().ledgerId(), proof.head().header());
-      context.recordVerifiedHead(proof.head());
-    }
-    return list;
+        allChoices);
   }
 }

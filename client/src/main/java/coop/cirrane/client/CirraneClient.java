@@ -5,6 +5,7 @@ import static coop.cirrane.core.receipt.VerificationException.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Throwables;
+import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ClusterStatus;
 import coop.cirrane.core.api.DryRunResult;
@@ -20,7 +21,6 @@ import coop.cirrane.core.api.NodeDiagnostics;
 import coop.cirrane.core.api.OpenProposalList;
 import coop.cirrane.core.api.SubmissionResult;
 import coop.cirrane.core.api.Tally;
-import coop.cirrane.core.api.TallyResponse;
 import coop.cirrane.core.api.TimeRange;
 import coop.cirrane.core.api.Urls;
 import coop.cirrane.core.block.BlockHeader;
@@ -56,6 +56,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +78,11 @@ public final class CirraneClient implements AutoCloseable {
   /** How long a node waits for the answers of its peers. */
   private static final Duration PROBE_TIME = Duration.ofSeconds(1);
 
+  private static final long MIN_HEAD_INTERVAL_NS = 1_000_000_000L;
+
+  /** A refusal follows a node's present state and time, so honest nodes can differ for a moment. */
+  private static final int MAX_DRY_RUN_COUNT = 3;
+
   private final ClientContext context;
   private final List<URI> distinctNodes;
   private final ReceiptTracker tracker;
@@ -84,13 +90,14 @@ public final class CirraneClient implements AutoCloseable {
   private final SegmentVerifier segmentVerifier =
       new SegmentVerifier(NativeSignatureScheme.INSTANCE);
   private final AnswerVerifier answers;
-  private final PageFetcher pages;
   private final ValueReads values;
 
   /** Callers repeat withdrawals and evidence, and a node can acknowledge and drop them. */
   private final AtomicInteger nextNodeOffset = new AtomicInteger();
 
   private volatile MemberKeys memberKeys;
+  private CompletableFuture<?> headRefresh = CompletableFuture.completedFuture(null);
+  private long headRefreshTimeNs = System.nanoTime() - MIN_HEAD_INTERVAL_NS;
 
   /**
    * @param nodes API URLs in order of preference; the client connects to one when it needs it
@@ -104,7 +111,6 @@ public final class CirraneClient implements AutoCloseable {
 
     requests = new RequestExecutor(context, eventLoop, distinctNodes);
     answers = new AnswerVerifier(context);
-    pages = new PageFetcher(requests, context, answers, this::getHead, distinctNodes.size());
     values = new ValueReads(context, requests, this::getTransitions, false);
     tracker =
         new ReceiptTracker(
@@ -252,8 +258,14 @@ public final class CirraneClient implements AutoCloseable {
         Confirmation.forRefusals(Confirmation.RefusalRule.SINGLE_ATTEMPT));
   }
 
+  /** Returns a reader for several calls that must see one state, such as the pages of a list. */
+  public HeightReader createReader() {
+    return new HeightReader(this, context, requests);
+  }
+
+  /** See {@link HeightReader#listEntries}. */
   public CompletableFuture<EntryList> listEntries(EntryQuery query, Duration timeout) {
-    return listEntries(query, Duration.ZERO, timeout);
+    return createReader().listEntries(query, timeout);
   }
 
   /**
@@ -262,7 +274,49 @@ public final class CirraneClient implements AutoCloseable {
    */
   public CompletableFuture<EntryList> listEntries(
       EntryQuery query, Duration wait, Duration timeout) {
-    return unwrapFailure(pages.fetchPage(query, wait, timeout));
+    if (!wait.isPositive() || query.isBackward()) {
+      return listEntries(query, timeout);
+    }
+    refreshHead(timeout);
+    Supplier<Duration> remainingTime = context.getClock().startCountdown(timeout);
+    EntryQuery range =
+        EntryQuery.forRange(query.fromIndex(), query.isPlain() ? query.pageSize() : 1);
+    return unwrapFailure(
+        new EntryFollower(requests, context)
+            .fetchPage(range, wait, timeout)
+            .thenCompose(
+                page -> {
+                  if (!query.isPlain()) {
+                    return listEntries(query, remainingTime.get());
+                  }
+                  return (page.entries().isEmpty()
+                          ? createReader().confirmEnd(query, page, remainingTime.get())
+                          : CompletableFuture.completedFuture(page))
+                      .thenApply(confirmed -> removeEnd(confirmed, query));
+                }));
+  }
+
+  private static EntryList removeEnd(EntryList page, EntryQuery query) {
+    return page.entries().isEmpty()
+        ? page
+        : new EntryList(
+            page.entries(),
+            query.fromIndex() + page.entries().size(),
+            page.proof(),
+            page.provenance());
+  }
+
+  /**
+   * A follower takes each answer without a confirmation of its end. This verifies the newest head
+   * in the background, so that a later answer with a stale end counts against its node.
+   */
+  private synchronized void refreshHead(Duration timeout) {
+    if (requests.hasSeveralNodes()
+        && headRefresh.isDone()
+        && System.nanoTime() - headRefreshTimeNs >= MIN_HEAD_INTERVAL_NS) {
+      headRefreshTimeNs = System.nanoTime();
+      headRefresh = createReader().getHead(timeout);
+    }
   }
 
   /** Returns the path from {@code entry} to the ledger root of {@code head}. */
@@ -343,7 +397,16 @@ public final class CirraneClient implements AutoCloseable {
    * @param epoch the epoch of the block at {@code fromHeight}
    */
   public CompletableFuture<ChainSegment> getBlocks(long fromHeight, Epoch epoch, Duration timeout) {
-    return getBlocks(fromHeight, epoch, 0, timeout);
+    CompletableFuture<ChainSegment> result = getBlocks(fromHeight, epoch, 0, timeout);
+    // Only a head shows whether a short segment is the end of the chain.
+    var _ =
+        result.thenAccept(
+            segment -> {
+              if (SegmentFetch.isShort(segment.blocks())) {
+                refreshHead(timeout);
+              }
+            });
+    return result;
   }
 
   /**
@@ -353,7 +416,7 @@ public final class CirraneClient implements AutoCloseable {
       long fromHeight, Epoch epoch, long verifiedHeight, Duration timeout) {
     return requests.execute(
         new SegmentFetch(segmentVerifier, fromHeight, epoch)
-            .createQuery(verifiedHeight)
+            .createQuery(Math.max(verifiedHeight, context.getVerifiedHeight()))
             .withConfirmation(createRefusalCheck(fromHeight > 0 && fromHeight <= verifiedHeight)),
         timeout);
   }
@@ -489,22 +552,9 @@ public final class CirraneClient implements AutoCloseable {
         timeout);
   }
 
-  /** Returns the ballots on an open or decided proposal, or fails with NOT_FOUND. */
+  /** See {@link HeightReader#getTally}. */
   public CompletableFuture<Tally> getTally(Digest proposalId, Duration timeout) {
-    return requestTally(proposalId, timeout, TallyResponse::tally);
-  }
-
-  private <T> CompletableFuture<T> requestTally(
-      Digest proposalId, Duration timeout, Function<TallyResponse, T> select) {
-    // The opening header of an open tally has no proof, so it does not refute NOT_FOUND.
-    CompletableFuture<TallyResponse> response =
-        get(
-            createTarget("/v1/proposals/" + proposalId + "/tally"),
-            TallyResponse.class,
-            timeout,
-            (TallyResponse answer) -> answers.verifyTally(answer, proposalId),
-            TallyRules.CONFIRMATION);
-    return unwrapFailure(response.thenApply(select));
+    return createReader().getTally(proposalId, timeout);
   }
 
   /** Fails with the cause itself, where a dependent future fails with a wrapper. */
@@ -516,35 +566,28 @@ public final class CirraneClient implements AutoCloseable {
     return result;
   }
 
-  /** Returns the signed ballots that the chain has recorded after a proposal's outcome so far. */
-  public CompletableFuture<List<LateBallot>> getLateBallots(Digest proposalId, Duration timeout) {
-    return requestTally(
-        proposalId,
-        timeout,
-        response -> response.tally().outcome() == null ? List.of() : response.lateBallots());
-  }
-
   /**
-   * Lists the open proposals that two nodes report, with verified signatures and keys. One that
-   * opens or is decided during the call can be absent.
+   * Returns the signed ballots that the nodes report after an outcome of rules versions 1 to 3.
+   * {@link #getReceiptWithLateBallots} returns those of later versions.
    */
-  public CompletableFuture<OpenProposalList> listOpenProposals(EntryQuery query, Duration timeout) {
-    Supplier<Duration> remainingTime = context.getClock().startCountdown(timeout);
-    return requestList(
-        query.toTarget("/v1/proposals/open").add("cursors", true).toGet(),
-        OpenProposalList.class,
-        new OpenListRules(query, answers, proposals -> verifyMemberKeys(proposals, remainingTime)),
-        timeout);
+  public CompletableFuture<List<LateBallot>> getLateBallots(Digest proposalId, Duration timeout) {
+    return unwrapFailure(
+        createReader()
+            .getTallyResponse(proposalId, timeout)
+            .thenApply(
+                response -> response.receipt() == null ? List.of() : response.lateBallots()));
   }
 
-  /** Reads the epoch after the proposals, since a key can be admitted during the call. */
-  private CompletableFuture<?> verifyMemberKeys(
-      List<Proposal> proposals, Supplier<Duration> remainingTime) {
+  /** See {@link HeightReader#listOpenProposals}. */
+  public CompletableFuture<OpenProposalList> listOpenProposals(EntryQuery query, Duration timeout) {
+    return createReader().listOpenProposals(query, timeout);
+  }
+
+  /** Fails if a proposal has a key that its member has not had up to {@code epoch}. */
+  CompletableFuture<?> verifyMemberKeys(List<Proposal> proposals, long epoch, Duration timeout) {
     return proposals.stream().allMatch(memberKeys::hasKey)
         ? CompletableFuture.completedFuture(null)
-        : getCurrentEpoch(remainingTime.get())
-            .thenCompose(epoch -> fetchMemberKeys(epoch.number(), remainingTime.get()))
-            .thenAccept(keys -> proposals.forEach(keys::checkKey));
+        : fetchMemberKeys(epoch, timeout).thenAccept(keys -> proposals.forEach(keys::checkKey));
   }
 
   private CompletableFuture<MemberKeys> fetchMemberKeys(long epoch, Duration timeout) {
@@ -561,17 +604,31 @@ public final class CirraneClient implements AutoCloseable {
                 });
   }
 
-  /** Returns the forecast for an unsigned proposal. It has no proof, so two nodes must agree. */
+  /**
+   * Returns the nodes' forecast for an unsigned proposal, compared as by a {@link HeightReader}.
+   */
   public CompletableFuture<DryRunResult> previewProposal(Proposal proposal, Duration timeout) {
-    return requests.execute(
-        new Query<>(
-                HttpTransport.Request.createPost("/v1/proposals/dry-run", proposal, false),
-                Duration.ZERO,
-                body -> Json.parse(body, DryRunResult.class))
-            .withConfirmation(
-                Confirmation.<DryRunResult>requireEquality()
-                    .withInterpolation(DryRunInterpolation::confirmResult)),
-        timeout);
+    return previewProposal(proposal, _ -> false, timeout);
+  }
+
+  /** {@code isFalseRefusal} lets a caller that has the ledger's rules overrule a node's refusal. */
+  public CompletableFuture<DryRunResult> previewProposal(
+      Proposal proposal, Predicate<ApiError> isFalseRefusal, Duration timeout) {
+    Supplier<Duration> remainingTime = context.getClock().startCountdown(timeout);
+    CompletableFuture<DryRunResult> result =
+        createReader().previewProposal(proposal, isFalseRefusal, timeout);
+    for (int count = 1; count < MAX_DRY_RUN_COUNT; count++) {
+      result =
+          result.exceptionallyCompose(
+              failure ->
+                  Throwables.getRootCause(failure) instanceof ApiException error
+                          && error.getError().code().isRetryable()
+                          && remainingTime.get().compareTo(timeout.dividedBy(4)) > 0
+                      ? createReader()
+                          .previewProposal(proposal, isFalseRefusal, remainingTime.get())
+                      : CompletableFuture.failedFuture(failure));
+    }
+    return unwrapFailure(result);
   }
 
   /** Returns a node's report on the nodes that it reaches, which cannot be verified. */

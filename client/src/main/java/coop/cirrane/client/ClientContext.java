@@ -46,6 +46,7 @@ public final class ClientContext implements AutoCloseable {
   private final VerifierThreads verifierThreads;
   private final Supplier<SslContext> tlsContext;
   private final NameResolver resolver = new NameResolver(InetAddress::getAllByName);
+  private final AtomicLong verifiedHeight = new AtomicLong();
   private final AtomicLong verifiedLedgerSize = new AtomicLong();
 
   private volatile Freshness freshness = Freshness.DEFAULT;
@@ -119,7 +120,13 @@ public final class ClientContext implements AutoCloseable {
     return verifiedLedgerSize.get();
   }
 
+  /** Returns the greatest height of a verified head. */
+  long getVerifiedHeight() {
+    return verifiedHeight.get();
+  }
+
   void recordVerifiedHead(Head head) {
+    verifiedHeight.accumulateAndGet(head.header().height(), Math::max);
     verifiedLedgerSize.accumulateAndGet(head.header().ledgerSize(), Math::max);
   }
 

@@ -114,6 +114,11 @@ public record EntryQuery(
     return isOffenseOnly || selectsDecisions();
   }
 
+  /** Returns whether the query selects a range of indexes, and nothing else. */
+  boolean isPlain() {
+    return !isFiltered() && !hasBallots && period.equals(TimeRange.ALL);
+  }
+
   private boolean selectsDecisions() {
     return memberId != null || type != null || key != null || outcome != null;
   }

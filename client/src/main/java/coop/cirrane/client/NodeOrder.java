@@ -16,10 +16,15 @@ final class NodeOrder {
 
   private final List<URI> nodes;
   private final Map<URI, Long> failureTimesNs = new HashMap<>();
-  private final Map<URI, Long> missedConfirmationTimesNs = new HashMap<>();
+  private final Map<URI, Long> missedPollTimesNs = new HashMap<>();
 
   NodeOrder(List<URI> nodes) {
     this.nodes = nodes;
+  }
+
+  /** Returns the nodes in the caller's order. */
+  List<URI> getNodes() {
+    return nodes;
   }
 
   List<URI> listNodes() {
@@ -36,12 +41,16 @@ final class NodeOrder {
     failureTimesNs.put(node, System.nanoTime());
   }
 
-  void recordMissedConfirmation(URI node) {
-    missedConfirmationTimesNs.put(node, System.nanoTime());
+  void recordMissedPoll(URI node) {
+    missedPollTimesNs.put(node, System.nanoTime());
   }
 
-  boolean hasRecentlyMissedConfirmation(URI node) {
-    Long timeNs = missedConfirmationTimesNs.get(node);
+  void recordAnsweredPoll(URI node) {
+    missedPollTimesNs.remove(node);
+  }
+
+  boolean hasRecentlyMissedPoll(URI node) {
+    Long timeNs = missedPollTimesNs.get(node);
     return timeNs != null && System.nanoTime() - timeNs < UNAVAILABILITY_NS;
   }
 }

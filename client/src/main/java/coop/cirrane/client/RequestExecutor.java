@@ -1,15 +1,10 @@
 package coop.cirrane.client;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.common.base.Throwables;
 import coop.cirrane.client.Confirmation.RefusalRule;
 import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ApiException;
-import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.ErrorCode;
-import coop.cirrane.core.api.JsonTokens;
-import coop.cirrane.core.receipt.VerificationException;
 import io.netty.channel.EventLoop;
 import java.net.ConnectException;
 import java.net.NoRouteToHostException;
@@ -24,7 +19,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,9 +32,6 @@ final class RequestExecutor {
   private static final long INITIAL_RETRY_DELAY_NS = 100_000_000L;
   private static final long MAX_DELAY_NS = 2_000_000_000L;
 
-  /** An attempt fails after this time without a byte. A failing read barrier takes less. */
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
-
   /** How long a value waits for silent nodes. A refusal waits for the timeout of its call. */
   private static final long CONFIRMATION_TIMEOUT_NS = 5_000_000_000L;
 
@@ -49,7 +40,7 @@ final class RequestExecutor {
   private final EventLoop eventLoop;
   private final NodeOrder nodeOrder;
   private final HttpTransport transport;
-  private final Set<Call<?>> calls = new HashSet<>();
+  private final Set<CompletableFuture<?>> pendingResults = new HashSet<>();
   private final Map<URI, Long> answerCountsByNode = new HashMap<>();
   private boolean isClosed;
 
@@ -81,8 +72,39 @@ final class RequestExecutor {
   <T> CompletableFuture<T> execute(
       Query<T> query, Duration timeout, int nodeOffset, Deliveries deliveries) {
     Call<T> call = new Call<>(query, timeout, nodeOffset, deliveries);
-    eventLoop.execute(call::start);
+    startUnlessClosed(call.result, call::start);
     return call.result;
+  }
+
+  /** Sends {@code query} to all nodes, and ignores its {@link Confirmation}. Thread-safe. */
+  <T> CompletableFuture<Replies<T>> pollNodes(Query<T> query, Duration timeout) {
+    NodePoll<T> poll =
+        new NodePoll<>(
+            eventLoop,
+            clock,
+            nodeOrder,
+            (node, onRead) ->
+                new Attempt<>(context, transport, eventLoop, node, query, Duration.ZERO, onRead),
+            timeout);
+    startUnlessClosed(poll.getResult(), poll::start);
+    return poll.getResult();
+  }
+
+  private void startUnlessClosed(CompletableFuture<?> result, Runnable start) {
+    eventLoop.execute(
+        () -> {
+          if (isClosed) {
+            failAsClosed(result);
+          } else {
+            pendingResults.add(result);
+            var _ = result.whenCompleteAsync((_, _) -> pendingResults.remove(result), eventLoop);
+            start.run();
+          }
+        });
+  }
+
+  private static void failAsClosed(CompletableFuture<?> result) {
+    result.completeExceptionally(new ApiException(ErrorCode.UNAVAILABLE, "the client is closed"));
   }
 
   /** Thread-safe. */
@@ -90,9 +112,14 @@ final class RequestExecutor {
     eventLoop.execute(
         () -> {
           isClosed = true;
-          List.copyOf(calls).forEach(Call::failAsClosed);
+          List.copyOf(pendingResults).forEach(RequestExecutor::failAsClosed);
           transport.close();
         });
+  }
+
+  /** Thread-safe. */
+  boolean hasSeveralNodes() {
+    return nodeOrder.getNodes().size() > 1;
   }
 
   /** Requires the event loop. */
@@ -107,7 +134,7 @@ final class RequestExecutor {
     private final Duration timeout;
     private final Deliveries deliveries;
     private final Reports<T> reports;
-    private final Map<URI, CompletableFuture<?>> attemptsByNode = new HashMap<>();
+    private final Map<URI, Attempt<T>> attemptsByNode = new HashMap<>();
     private final Map<URI, Long> requestTimesNs = new HashMap<>();
 
     /** The nodes whose last attempt gave no valid answer, not even an error. */
@@ -145,11 +172,7 @@ final class RequestExecutor {
     }
 
     void start() {
-      if (isClosed) {
-        failAsClosed();
-        return;
-      }
-      calls.add(this);
+
       maxTimeoutNs = Math.max(maxTimeoutNs, TimeUnit.NANOSECONDS.convert(timeout));
       nodes = nodeOrder.listNodes();
       RunningClock.Timer timer =
@@ -160,8 +183,8 @@ final class RequestExecutor {
             if (confirmationTimer != null) {
               confirmationTimer.cancel();
             }
-            calls.remove(this);
-            List.copyOf(attemptsByNode.values()).forEach(attempt -> attempt.cancel(false));
+
+            List.copyOf(attemptsByNode.values()).forEach(Attempt::cancel);
           },
           eventLoop);
       startAttempt();
@@ -181,10 +204,6 @@ final class RequestExecutor {
           : new ApiError(
               ErrorCode.UNAVAILABLE,
               "no answer from " + nodes.getFirst() + " within " + timeout.toMillis() + " ms");
-    }
-
-    void failAsClosed() {
-      result.completeExceptionally(new ApiException(ErrorCode.UNAVAILABLE, "the client is closed"));
     }
 
     private void fail(ApiError error) {
@@ -220,12 +239,14 @@ final class RequestExecutor {
       deliveries.recordSent(node);
       Duration serverWait = Duration.ofNanos(getRemainingNs(query.serverWait()));
       List<URI> earlierNodes = List.copyOf(attemptsByNode.keySet());
-      Query.PageCheck<T> pageCheck = query.createPageCheck().get();
-      CompletableFuture<HttpTransport.Response> attempt =
-          transport.send(
+      Attempt<T> attempt =
+          new Attempt<>(
+              context,
+              transport,
+              eventLoop,
               node,
-              query.createRequest().apply(serverWait),
-              serverWait.plus(READ_TIMEOUT),
+              query,
+              serverWait,
               () -> {
                 readCount++;
                 answeringNodes.add(node);
@@ -233,70 +254,28 @@ final class RequestExecutor {
       attemptsByNode.put(node, attempt);
       requestTimesNs.put(node, clock.read());
       scheduleHedge(node);
-      attempt
-          .thenComposeAsync(
-              response -> verifyResponse(node, response, pageCheck), context.getVerifierThreads())
-          .whenCompleteAsync(
-              (value, failure) -> {
-                attemptsByNode.remove(node);
-                requestTimesNs.remove(node);
-                finishedNodes.add(node);
-                unreachableNodes.remove(node);
-                answeringNodes.remove(node);
-                if (!attempt.isCompletedExceptionally()) {
-                  answerCountsByNode.merge(node, 1L, Long::sum);
-                }
-                if (result.isDone()) {
-                  return;
-                }
-                if (failure == null) {
-                  earlierNodes.stream()
-                      .filter(attemptsByNode::containsKey)
-                      .forEach(nodeOrder::recordFailure);
-                  applyValue(node, value);
-                } else {
-                  applyFailure(node, failure);
-                }
-              },
-              eventLoop);
-    }
-
-    private CompletableFuture<T> verifyResponse(
-        URI node, HttpTransport.Response response, Query.PageCheck<T> pageCheck) {
-      byte[] body = getSuccessBody(response);
-      return TransitionFetch.verifyAnswer(
-              () -> query.verifyBody().apply(body),
-              range ->
-                  TransitionFetch.fetchRange(
-                      context.getVerifier(), target -> fetchPage(node, target), range))
-          .thenCompose(value -> pageCheck.verifyValue(value, target -> fetchPage(node, target)));
-    }
-
-    /** A refusal of a page is a failure of the node, and no answer to the call. */
-    private CompletableFuture<byte[]> fetchPage(URI node, String target) {
-      return CompletableFuture.supplyAsync(
-              () -> {
-                checkState(!result.isDone(), "the call has ended");
-                return transport.send(
-                    node, HttpTransport.Request.createGet(target), READ_TIMEOUT, () -> readCount++);
-              },
-              eventLoop)
-          .thenCompose(Function.identity())
-          .thenApplyAsync(
-              response -> {
-                VerificationException.check(
-                    response.status() == 200, "HTTP status %s for %s", response.status(), target);
-                return getSuccessBody(response);
-              },
-              context.getVerifierThreads());
-    }
-
-    private static byte[] getSuccessBody(HttpTransport.Response response) {
-      JsonTokens.checkCount(response.body(), ApiLimits.MAX_RESPONSE_TOKENS);
-      if (response.status() / 100 == 2) {
-        return response.body();
-      }
-      throw new ApiException(response.parseError());
+      attempt.whenFinished(
+          (value, failure) -> {
+            attemptsByNode.remove(node);
+            requestTimesNs.remove(node);
+            finishedNodes.add(node);
+            unreachableNodes.remove(node);
+            answeringNodes.remove(node);
+            if (attempt.hasResponse()) {
+              answerCountsByNode.merge(node, 1L, Long::sum);
+            }
+            if (result.isDone()) {
+              return;
+            }
+            if (failure == null) {
+              earlierNodes.stream()
+                  .filter(attemptsByNode::containsKey)
+                  .forEach(nodeOrder::recordFailure);
+              applyValue(node, value);
+            } else {
+              applyFailure(node, failure);
+            }
+          });
     }
 
     private void applyValue(URI node, T value) {
@@ -343,14 +322,14 @@ final class RequestExecutor {
 
     private void acceptUnconfirmedValue() {
       if (provisionalResult != null) {
-        listAwaitedNodes().forEach(nodeOrder::recordMissedConfirmation);
+        listAwaitedNodes().forEach(nodeOrder::recordMissedPoll);
         continueCall(false);
       } else if (!answeringNodes.isEmpty()) {
         // A current answer has more transitions than a stale one, and so takes longer.
         confirmationTimer =
             clock.startTimer(eventLoop, CONFIRMATION_TIMEOUT_NS, this::acceptUnconfirmedValue);
       } else if (reports.findUndisputed().orElse(null) instanceof Reports.Value<T> report) {
-        streamOtherNodes(report).forEach(nodeOrder::recordMissedConfirmation);
+        streamOtherNodes(report).forEach(nodeOrder::recordMissedPoll);
         applyResult(report);
       }
     }
@@ -361,11 +340,7 @@ final class RequestExecutor {
 
     private void applyFailure(URI node, Throwable failure) {
       Throwable cause = Throwables.getRootCause(failure);
-      ApiError error =
-          cause instanceof ApiException answer
-              ? answer.getError()
-              : new ApiError(
-                  ErrorCode.UNAVAILABLE, node + ": " + StreamConnection.describeFailure(failure));
+      ApiError error = Attempt.describeFailure(node, failure);
       deliveries.recordError(node, error);
       if (cause instanceof ConnectException
           || cause instanceof UnknownHostException
@@ -395,12 +370,7 @@ final class RequestExecutor {
 
     private void applyError(URI node, ApiError error) {
       nodeOrder.recordFailure(node);
-      // The weights of a failed barrier explain more than another node's connection error.
-      if (lastError == null
-          || lastError.reachableWeight() == null
-          || error.reachableWeight() != null) {
-        lastError = error;
-      }
+      lastError = Attempt.selectError(lastError, error);
       continueCall(attemptCount < nodes.size() && error.code() != ErrorCode.OVERLOADED);
     }
 
@@ -426,9 +396,7 @@ final class RequestExecutor {
 
     private List<URI> listAwaitedNodes() {
       return nodes.stream()
-          .filter(
-              node ->
-                  !finishedNodes.contains(node) && !nodeOrder.hasRecentlyMissedConfirmation(node))
+          .filter(node -> !finishedNodes.contains(node) && !nodeOrder.hasRecentlyMissedPoll(node))
           .toList();
     }
 
@@ -466,7 +434,7 @@ final class RequestExecutor {
                   node ->
                       unreachableNodes.contains(node)
                           || (report instanceof Reports.Value
-                              && nodeOrder.hasRecentlyMissedConfirmation(node)));
+                              && nodeOrder.hasRecentlyMissedPoll(node)));
     }
 
     /**

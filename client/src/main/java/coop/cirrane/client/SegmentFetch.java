@@ -29,13 +29,15 @@ record SegmentFetch(SegmentVerifier verifier, long fromHeight, Epoch epoch) {
             Duration.ZERO,
             body -> AnswerVerifier.decodeBlocks(body, fromHeight))
         .withPageCheck(() -> this::verifyFinality)
-        .withDemotion(segment -> endsEarly(segment.blocks(), verifiedHeight));
+        .withDemotion(
+            segment ->
+                isShort(segment.blocks())
+                    && segment.blocks().getLast().header().height() < verifiedHeight);
   }
 
-  private static boolean endsEarly(List<Block> blocks, long verifiedHeight) {
-    BlockHeader last = blocks.getLast().header();
-    return last.height() < verifiedHeight
-        && !last.closesEpoch()
+  /** Returns whether an honest node with the whole history ends {@code blocks} only at its head. */
+  static boolean isShort(List<Block> blocks) {
+    return !blocks.getLast().header().closesEpoch()
         && blocks.size() < MIN_FULL_BLOCK_COUNT
         && blocks.stream().mapToLong(Block::getBodyByteCount).sum() < MIN_FULL_BYTES;
   }

@@ -8,6 +8,7 @@ import com.google.common.collect.Streams;
 import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
+import coop.cirrane.cli.Provenances;
 import coop.cirrane.cli.Times;
 import coop.cirrane.cli.table.Row;
 import coop.cirrane.cli.weights.Concentration;
@@ -48,7 +49,7 @@ final class DryRun {
 
   int checkOne(Proposal proposal) {
     DryRunResult result =
-        session.call((client, timeout) -> client.previewProposal(proposal, timeout));
+        ClientSession.await(session.previewProposal(proposal, session.getRemainingTime()));
     ObjectNode report =
         Output.createObject()
             .put("status", "valid")
@@ -74,7 +75,7 @@ final class DryRun {
     Optional<String> supersededReason = forecast.applyProposal(new Preview(proposal, result, rows));
     describeStatus(supersededReason, report);
     boolean isValid = supersededReason.isEmpty() && forecast.addNextSnapshot(report);
-    output.printResult(report);
+    output.printResult(Provenances.addFields(report, requireNonNull(result.provenance())));
     return isValid ? ExitCode.SUCCESS : ExitCode.NEGATIVE_RESULT;
   }
 
@@ -86,7 +87,6 @@ final class DryRun {
         rows,
         proposal ->
             session
-                .getClient()
                 .previewProposal(proposal, session.getTimeout())
                 .thenApply(result -> Map.entry(proposal, result)),
         (answer, results) -> {
@@ -117,7 +117,9 @@ final class DryRun {
     if (exitCode == ExitCode.SUCCESS && !forecast.addNextSnapshot(report)) {
       exitCode = ExitCode.NEGATIVE_RESULT;
     }
-    output.printResult(report);
+    Provenances provenances = new Provenances();
+    previews.values().forEach(preview -> provenances.addAnswer(preview.result.provenance()));
+    output.printResult(provenances.addFields(report));
     return exitCode;
   }
 

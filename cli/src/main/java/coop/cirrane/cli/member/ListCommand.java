@@ -7,6 +7,7 @@ import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.ConnectionOptions;
 import coop.cirrane.cli.Output;
 import coop.cirrane.client.EntryQuery;
+import coop.cirrane.client.HeightReader;
 import coop.cirrane.core.api.OpenProposalList;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -37,19 +38,21 @@ public final class ListCommand implements Callable<Integer> {
       checkArgument(
           query.outcome() == null && !pageOptions.needsEntries(),
           "--open excludes --outcome, --since, --until and --newest-first");
+      HeightReader reader = session.getClient().createReader();
       return pageOptions.printRows(
           "proposals",
           output,
           (cursor, pageSize) -> {
             OpenProposalList list =
                 session.call(
-                    (client, timeout) ->
-                        client.listOpenProposals(query.withRange(cursor, pageSize), timeout));
+                    (_, timeout) ->
+                        reader.listOpenProposals(query.withRange(cursor, pageSize), timeout));
             return new PageOptions.Page<>(
                 Lists.transform(
                     list.proposals(),
                     item -> EntryFormat.listOpenRows(item.proposal(), query::matchesChange)),
-                list.nextCursor());
+                list.nextCursor(),
+                list.provenance());
           });
     }
   }

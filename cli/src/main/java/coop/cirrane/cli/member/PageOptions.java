@@ -8,16 +8,18 @@ import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.PeriodOptions;
+import coop.cirrane.cli.Provenances;
 import coop.cirrane.client.EntryQuery;
+import coop.cirrane.client.HeightReader;
 import coop.cirrane.client.HistoryRange;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.EntryList;
+import coop.cirrane.core.api.Provenance;
 import coop.cirrane.core.api.TimeRange;
 import coop.cirrane.core.json.Json;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -45,7 +47,12 @@ final class PageOptions {
   private int limit;
 
   /** The rows of each item of one request, and where the next starts; null at the end. */
-  record Page<C>(List<List<ObjectNode>> rowsByItem, @Nullable C nextCursor) {}
+  record Page<C>(
+      List<List<ObjectNode>> rowsByItem, @Nullable C nextCursor, @Nullable Provenance provenance) {
+    Page(List<List<ObjectNode>> rowsByItem, @Nullable C nextCursor) {
+      this(rowsByItem, nextCursor, null);
+    }
+  }
 
   /** Reads at most {@code pageSize} items. */
   @FunctionalInterface
@@ -90,26 +97,21 @@ final class PageOptions {
       ClientSession session, EntryQuery filter, Output output, RowAnnotator annotator) {
     EntryQuery query =
         (isNewestFirst ? filter.reverse() : filter).withPeriod(periodOptions.toRange());
-    AtomicBoolean hasMatch = new AtomicBoolean();
+    HeightReader reader = session.getClient().createReader();
     return printRows(
         "entries",
         output,
         (index, pageSize) -> {
-          EntryQuery pageQuery = hasMatch.get() ? query.withoutFirstBound() : query;
           EntryList list =
               session.call(
-                  (client, timeout) ->
-                      client.listEntries(pageQuery.withRange(index, pageSize), timeout));
-          if (!list.entries().isEmpty()) {
-            hasMatch.set(true);
-          }
+                  (_, timeout) -> reader.listEntries(query.withRange(index, pageSize), timeout));
           List<List<ObjectNode>> rowsByEntry =
               (isNewestFirst ? list.entries().reversed() : list.entries())
                   .stream().map(item -> EntryFormat.listRows(item, query)).toList();
           annotator.annotateRows(
               rowsByEntry,
               isNewestFirst ? index == EntryQuery.END_INDEX : list.nextIndex() == null);
-          return new Page<>(rowsByEntry, list.nextIndex());
+          return new Page<>(rowsByEntry, list.nextIndex(), list.provenance());
         });
   }
 
@@ -129,6 +131,7 @@ final class PageOptions {
     checkLimit(limit);
     ObjectNode report = Output.createObject();
     ArrayNode rows = report.putArray(fieldName);
+    Provenances provenances = new Provenances();
     C cursor = firstCursor;
     int exitCode = ExitCode.SUCCESS;
     try {
@@ -137,6 +140,7 @@ final class PageOptions {
         Page<C> page =
             reader.readPage(cursor, Math.min(limit - itemCount, ApiLimits.MAX_PAGE_SIZE));
         page.rowsByItem().forEach(rows::addAll);
+        provenances.addAnswer(page.provenance());
         itemCount += page.rowsByItem().size();
         cursor = page.nextCursor();
       }
@@ -151,7 +155,8 @@ final class PageOptions {
         report.put("error", message).put("exit_code", exitCode);
       }
     }
-    output.printResult(report.set("next_from", Json.MAPPER.valueToTree(cursor)));
+    output.printResult(
+        provenances.addFields(report.set("next_from", Json.MAPPER.valueToTree(cursor))));
     return exitCode;
   }
 }

@@ -176,7 +176,7 @@ final class ProposalFactory {
       List<CompletableFuture<DryRunResult>> results =
           group.stream()
               .map(draft -> createProposal(draft, (_, _) -> 0L))
-              .map(preview -> node.getClient().previewProposal(preview, node.getTimeout()))
+              .map(preview -> node.previewProposal(preview, node.getTimeout()))
               .toList();
       for (int index = 0; index < group.size(); index++) {
         DryRunResult result = ClientSession.await(results.get(index));

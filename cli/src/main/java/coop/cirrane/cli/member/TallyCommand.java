@@ -1,10 +1,13 @@
 package coop.cirrane.cli.member;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.ConnectionOptions;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
+import coop.cirrane.cli.Provenances;
 import coop.cirrane.core.api.Tally;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.json.Json;
@@ -38,7 +41,7 @@ public final class TallyCommand implements Callable<Integer> {
               tally.votes().stream()
                   .sorted(Comparator.comparingInt(Tally.Vote::weight).reversed())
                   .toList()));
-      output.printResult(report);
+      output.printResult(Provenances.addFields(report, requireNonNull(tally.provenance())));
       return ExitCode.SUCCESS;
     }
   }

@@ -14,6 +14,7 @@ import coop.cirrane.cli.ConnectionOptions;
 import coop.cirrane.cli.EntryPages;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
+import coop.cirrane.cli.Provenances;
 import coop.cirrane.cli.Times;
 import coop.cirrane.cli.member.FilterOptions;
 import coop.cirrane.cli.table.CsvLines;
@@ -23,6 +24,8 @@ import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.ProvenEntry;
 import coop.cirrane.core.api.TimeRange;
 import coop.cirrane.core.block.EpochTransition;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.block.ReadPoint;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Snapshot;
@@ -129,24 +132,29 @@ public final class ReportCommand implements Callable<Integer> {
         "--limit must be in 0..%s, got %s",
         MAX_LISTED_COUNT,
         limit);
+    Provenances provenances;
     try (ClientSession session = new ClientSession(connection)) {
       EntryQuery query = filterOptions.toQuery(session).withPeriod(period).withBallots();
-      // A period that reaches into the future ends at this head, however fast the ledger grows.
-      long ledgerSize = session.call(CirraneClient::getHead).ledgerSize();
+
       if (csvSection == Section.DECISIONS) {
         output.getStdout().print(decisionLines.formatHeader());
       }
-      EntryPages.visitEntries(
-          session.getClient(),
-          query,
-          ledgerSize,
-          session.getTimeout(),
-          (item, epoch) -> addEntry(item, epoch, query));
-      addMembers(session, period);
+      EntryPages.Result result =
+          EntryPages.visitEntries(
+              session.getClient(),
+              query,
+              Long.MAX_VALUE,
+              session.getTimeout(),
+              (item, epoch) -> addEntry(item, epoch, query));
+      provenances = result.provenances();
+      addMembers(session, period, result.head().head());
     }
     if (csvSection == null) {
-      printReport(period);
-    } else if (csvSection == Section.MEMBERS) {
+      printReport(period, provenances);
+      return ExitCode.SUCCESS;
+    }
+    provenances.printUnproved(output);
+    if (csvSection == Section.MEMBERS) {
       CsvLines lines = new CsvLines(Participation.COLUMNS);
       output.getStdout().print(lines.formatHeader());
       participation.listRows().forEach(row -> output.getStdout().print(lines.formatRow(row)));
@@ -157,12 +165,12 @@ public final class ReportCommand implements Callable<Integer> {
   /**
    * Lists the members of each epoch that overlaps {@code period}, whether or not it has decisions.
    */
-  private void addMembers(ClientSession session, TimeRange period) {
+  private void addMembers(ClientSession session, TimeRange period, @Nullable Head head) {
+    long lastEpoch = head == null ? 0 : ReadPoint.create(head.header()).epoch();
     CirraneClient client = session.getClient();
     Snapshot snapshot = session.getGenesis().snapshot();
     for (EpochTransition transition :
-        ClientSession.await(
-            client.getTransitions(session.getCurrentEpoch().number(), session.getTimeout()))) {
+        ClientSession.await(client.getTransitions(lastEpoch, session.getTimeout()))) {
       long endMs = transition.closingHead().header().timestampMs();
       if (endMs >= period.untilMs()) {
         break;
@@ -251,7 +259,7 @@ public final class ReportCommand implements Callable<Integer> {
     return row.put("type", change.type()).put("key", change.key()).put("value", change.value());
   }
 
-  private void printReport(TimeRange period) {
+  private void printReport(TimeRange period, Provenances provenances) {
     ObjectNode report =
         Output.createObject()
             .put("from", Times.formatTime(period.sinceMs()))
@@ -261,6 +269,6 @@ public final class ReportCommand implements Callable<Integer> {
     countsByOutcome.forEach(report.putObject("outcomes")::put);
     report.set("decisions", decisions);
     report.set("members", participation.listRows());
-    output.printResult(report);
+    output.printResult(provenances.addFields(report));
   }
 }

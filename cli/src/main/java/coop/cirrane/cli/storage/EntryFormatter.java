@@ -20,7 +20,6 @@ import coop.cirrane.core.proposal.Proposal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /** Formats entries as JSON, one line each, or as CSV, one line per change. */
 final class EntryFormatter {
@@ -62,6 +61,10 @@ final class EntryFormatter {
           "late_no_nodes",
           "late_abstain_nodes");
 
+  /** They come last, so that the other columns keep their positions. */
+  private static final ImmutableList<String> LAST_COLUMNS =
+      ImmutableList.of("weight_epoch", "conflict_epoch", "conflict_kind", "cause");
+
   private final boolean isCsv;
   private final EntryQuery query;
   private final CsvLines csvLines;
@@ -71,9 +74,11 @@ final class EntryFormatter {
     this.query = query;
     csvLines =
         new CsvLines(
-            query.hasBallots()
-                ? Stream.concat(CSV_COLUMNS.stream(), BALLOT_COLUMNS.stream()).toList()
-                : CSV_COLUMNS);
+            ImmutableList.<String>builder()
+                .addAll(CSV_COLUMNS)
+                .addAll(query.hasBallots() ? BALLOT_COLUMNS : List.of())
+                .addAll(LAST_COLUMNS)
+                .build());
   }
 
   String formatHeader() {
@@ -81,7 +86,8 @@ final class EntryFormatter {
   }
 
   /**
-   * Adds to the fields of the entry its hash, its epoch's total weight and those of its proposal.
+   * Adds to the fields of the entry its hash, the total weight of {@code snapshot} and those of its
+   * proposal.
    */
   String formatEntry(ProvenEntry item, Snapshot snapshot) {
     Entry entry = item.entry();

@@ -3,22 +3,25 @@ package coop.cirrane.cli.storage;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
+import coop.cirrane.cli.EntryPages;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.FilterNames;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.PeriodOptions;
 import coop.cirrane.cli.TemporaryDirectory;
+import coop.cirrane.cli.WeightEpochs;
 import coop.cirrane.client.EntryQuery;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.EntryBallots;
-import coop.cirrane.core.api.HeadResponse;
 import coop.cirrane.core.api.ProvenEntry;
 import coop.cirrane.core.api.TimeRange;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.epoch.SnapshotChange;
 import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.ledger.DecidedProposal;
 import coop.cirrane.ledger.ExecutedBlock;
@@ -35,11 +38,14 @@ import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -49,7 +55,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "export",
     description =
-        "Audit a ledger and write it as CSV, JSON Lines or archive segments. With --node and --since, --until or --ballots, only the selected entries are read, and each is proved against a head.")
+        "Audit a ledger and write it as CSV, JSON Lines or archive segments. With --node and --since, --until or --ballots, only the selected entries are read, and each is proved against a head. It prints valid only if the file is also proved complete.")
 public final class ExportCommand implements Callable<Integer> {
   enum Format {
     CSV,
@@ -142,19 +148,22 @@ public final class ExportCommand implements Callable<Integer> {
       Path stagedPath = staging.resolve("output");
       if (source.findDataDirectory().isEmpty()
           && (hasBallots || !query.period().equals(TimeRange.ALL))) {
-        HeadResponse head =
+        EntryPages.Result result =
             writeLines(
                 stagedPath,
                 query,
                 visitor -> source.visitEntries(genesis, query, toIndex, visitor));
         publishFile(stagedPath);
-        output.printResult(
-            Output.createObject()
-                .put("valid", true)
-                .put("audited", false)
-                .put("entry_count", writtenCount)
-                .put("ledger_size", head.ledgerSize())
-                .put("ledger_root", head.ledgerRoot().toHex()));
+        ObjectNode report = Output.createObject();
+        if (result.provenances().isProved()) {
+          report.put("valid", true);
+        }
+        report
+            .put("audited", false)
+            .put("entry_count", writtenCount)
+            .put("ledger_size", result.head().ledgerSize())
+            .put("ledger_root", result.head().ledgerRoot().toHex());
+        output.printResult(result.provenances().addFields(report));
         return ExitCode.SUCCESS;
       }
       return AuditCommand.runAudit(
@@ -197,7 +206,7 @@ public final class ExportCommand implements Callable<Integer> {
     DurableFiles.syncParent(outputPath);
   }
 
-  /** Passes entries to a visitor, each with its epoch, and returns what it has verified. */
+  /** Passes entries to a visitor, each with its weight epoch, and returns what it has verified. */
   @FunctionalInterface
   private interface EntrySource<R> {
     R visitEntries(BiConsumer<ProvenEntry, Epoch> visitor) throws IOException;
@@ -226,13 +235,18 @@ public final class ExportCommand implements Callable<Integer> {
   private Auditor.Report visitChain(Genesis genesis, BiConsumer<ProvenEntry, Epoch> visitor)
       throws IOException {
     addNames(Epoch.createFirst(genesis));
+    List<List<SnapshotChange>> changesByEpoch = new ArrayList<>();
+    WeightEpochs epochs = new WeightEpochs(Epoch.createFirst(genesis), changesByEpoch::get);
     Auditor.Report report =
         source.auditAll(
             genesis,
             output,
             (executed, _) -> {
               addNames(executed.epoch());
-              visitBlock(executed, visitor);
+              visitBlock(executed, item -> visitor.accept(item, epochs.getEpoch(item.entry())));
+              if (executed.block().header().closesEpoch()) {
+                changesByEpoch.add(executed.snapshotChanges());
+              }
             });
     checkNames();
     return report;
@@ -254,7 +268,7 @@ public final class ExportCommand implements Callable<Integer> {
     }
   }
 
-  private static void visitBlock(ExecutedBlock executed, BiConsumer<ProvenEntry, Epoch> visitor) {
+  private static void visitBlock(ExecutedBlock executed, Consumer<ProvenEntry> visitor) {
     Iterator<DecidedProposal> decisions = executed.decisions().iterator();
     for (Entry entry : executed.entries()) {
       visitor.accept(
@@ -262,8 +276,7 @@ public final class ExportCommand implements Callable<Integer> {
               entry,
               entry.content() instanceof Entry.Decision ? decisions.next().proposal() : null,
               null,
-              null),
-          executed.epoch());
+              null));
     }
   }
 
@@ -300,7 +313,7 @@ public final class ExportCommand implements Callable<Integer> {
                   null,
                   null,
                   ballotsByIndex.get(entry.index())),
-              archive.findEpoch(entry.epoch()).orElseThrow());
+              archive.findEpoch(entry.getWeightEpoch()).orElseThrow());
         }
         nextIndex = page.nextIndex();
       }

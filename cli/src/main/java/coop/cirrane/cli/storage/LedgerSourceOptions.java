@@ -2,7 +2,6 @@ package coop.cirrane.cli.storage;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.EntryPages;
 import coop.cirrane.cli.FilterNames;
 import coop.cirrane.cli.GenesisOption;
@@ -10,7 +9,6 @@ import coop.cirrane.cli.Output;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.ClientContext;
 import coop.cirrane.client.EntryQuery;
-import coop.cirrane.core.api.HeadResponse;
 import coop.cirrane.core.api.ProvenEntry;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
@@ -86,15 +84,12 @@ final class LedgerSourceOptions {
   }
 
   /** Visits the nodes' matches before {@code endIndex}, up to the head that it returns. */
-  HeadResponse visitEntries(
+  EntryPages.Result visitEntries(
       Genesis genesis, EntryQuery query, long endIndex, BiConsumer<ProvenEntry, Epoch> visitor) {
     try (ClientContext context = createContext(genesis);
         CirraneClient client = new CirraneClient(context, nodeUrls)) {
       FilterNames.checkNames(query, genesis, client, timeout);
-      HeadResponse head = ClientSession.await(client.getHead(timeout));
-      EntryPages.visitEntries(
-          client, query, Math.min(endIndex, head.ledgerSize()), timeout, visitor);
-      return head;
+      return EntryPages.visitEntries(client, query, endIndex, timeout, visitor);
     }
   }
 

@@ -1,5 +1,6 @@
 package coop.cirrane.core.api;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param currentVersion that of the first change's key, as is {@code currentValue}
  * @param supersededReason why an approval would have no effect now; null if it would have one
  * @param keys the key of each change, if there are several
+ * @param height the block whose state the forecast uses
+ * @param provenance set by the client
  */
 public record DryRunResult(
     long epoch,
@@ -18,9 +21,24 @@ public record DryRunResult(
     long currentVersion,
     @Nullable String currentValue,
     @Nullable String supersededReason,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Key> keys) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Key> keys,
+    long height,
+    @JsonIgnore @Nullable Provenance provenance) {
   public DryRunResult {
     keys = keys == null ? null : List.copyOf(keys);
+  }
+
+  public DryRunResult withProvenance(Provenance newProvenance) {
+    return new DryRunResult(
+        epoch,
+        requiredWeight,
+        totalWeight,
+        currentVersion,
+        currentValue,
+        supersededReason,
+        keys,
+        height,
+        newProvenance);
   }
 
   /** Returns the current version of the key of the change at {@code changeIndex}. */

@@ -8,11 +8,11 @@ import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.entry.Entry;
 
 /**
- * The ballots on a decision. Both texts have one character per node index of the entry's epoch:
- * {@code -} for none, {@code y}, {@code n} or {@code a}.
+ * The ballots on a decision. Both texts have one character per node index of the decision's weight
+ * epoch: {@code -} for none, {@code y}, {@code n} or {@code a}.
  *
  * @param counted the ballots that the entry's {@code ballots_hash} commits to
- * @param late the other nodes' ballots, recorded after the outcome; the node's unverified report
+ * @param late the other nodes' ballots, recorded after the outcome; no proof covers them
  */
 public record EntryBallots(String counted, String late) {
   private static final String CHARACTERS = "-yna";

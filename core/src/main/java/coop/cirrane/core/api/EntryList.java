@@ -2,6 +2,7 @@ package coop.cirrane.core.api;
 
 import static coop.cirrane.core.receipt.VerificationException.check;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
@@ -19,10 +20,20 @@ import org.jspecify.annotations.Nullable;
  * @param nextIndex the {@code from} of the next page, or its {@code before} when paging backward;
  *     null at the end of the range, which a read barrier has confirmed where that is the end of the
  *     ledger
- * @param proof null if there are no entries
+ * @param proof null if there are no entries, or if the request names the height whose head proves
+ *     them
+ * @param provenance set by the client
  */
 public record EntryList(
-    List<ProvenEntry> entries, @Nullable Long nextIndex, @Nullable HeadProof proof) {
+    List<ProvenEntry> entries,
+    @Nullable Long nextIndex,
+    @Nullable HeadProof proof,
+    @JsonIgnore @Nullable Provenance provenance) {
+
+  public EntryList(List<ProvenEntry> entries, @Nullable Long nextIndex, @Nullable HeadProof proof) {
+    this(entries, nextIndex, proof, null);
+  }
+
   /**
    * Checks that the ledger of a verified head holds each entry, with its signed proposal or
    * evidence.

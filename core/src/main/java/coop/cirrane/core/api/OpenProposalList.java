@@ -1,5 +1,6 @@
 package coop.cirrane.core.api;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -7,16 +8,26 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One page of the proposals without an outcome, oldest or newest first, after a read barrier.
+ * One page of the proposals without an outcome, oldest or newest first, at one height.
  *
  * @param nextCursor the {@code from} of the next page, or its {@code before}; null at the end
+ * @param provenance set by the client
  */
-public record OpenProposalList(List<Item> proposals, @Nullable Long nextCursor) {
+public record OpenProposalList(
+    List<Item> proposals,
+    @Nullable Long nextCursor,
+    long height,
+    @JsonIgnore @Nullable Provenance provenance) {
+
+  public OpenProposalList(List<Item> proposals, @Nullable Long nextCursor, long height) {
+    this(proposals, nextCursor, height, null);
+  }
+
   /**
    * An open proposal with its ID.
    *
    * @param cursor the opening height times the greatest batch size, plus the position in the batch;
-   *     null unless the request has {@code cursors=true} and the node knows that parameter
+   *     null unless the request has {@code cursors=true}
    */
   public record Item(
       Digest proposalId,

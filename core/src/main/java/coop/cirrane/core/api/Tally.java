@@ -1,5 +1,6 @@
 package coop.cirrane.core.api;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.codec.Digest;
@@ -17,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  * The ballots on one proposal. The weights of a decided proposal are those that its entry counted.
  *
  * @param outcome null while the proposal is open
+ * @param epoch the epoch whose weights count, which can precede that of the entry
  * @param outstandingWeight the weight of the nodes without a counted ballot
+ * @param provenance set by the client
  */
 public record Tally(
     Digest proposalId,
@@ -30,7 +33,8 @@ public record Tally(
     long outstandingWeight,
     long requiredWeight,
     long totalWeight,
-    List<Vote> votes) {
+    List<Vote> votes,
+    @JsonIgnore @Nullable Provenance provenance) {
 
   /**
    * One node's ballot.
@@ -39,7 +43,13 @@ public record Tally(
    *     nothing
    */
   public record Vote(
-      String nodeId, String memberId, int weight, Choice choice, @Nullable Choice lateChoice) {}
+      String nodeId, String memberId, int weight, Choice choice, @Nullable Choice lateChoice) {
+
+    /** Returns the counted or else the late choice. */
+    public Choice findRecordedChoice() {
+      return lateChoice == null ? choice : lateChoice;
+    }
+  }
 
   /** Both vectors hold one choice per node index. {@code entry} is null for an open proposal. */
   public static Tally create(
@@ -77,6 +87,23 @@ public record Tally(
         weightsByChoice[Choice.BLANK.ordinal()],
         epoch.getRequiredWeight(signed.proposal()),
         snapshot.totalWeight(),
-        votes);
+        votes,
+        null);
+  }
+
+  public Tally withProvenance(Provenance newProvenance) {
+    return new Tally(
+        proposalId,
+        outcome,
+        ledgerIndex,
+        epoch,
+        yesWeight,
+        noWeight,
+        abstainWeight,
+        outstandingWeight,
+        requiredWeight,
+        totalWeight,
+        votes,
+        newProvenance);
   }
 }

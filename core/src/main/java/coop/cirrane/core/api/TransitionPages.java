@@ -56,18 +56,18 @@ public final class TransitionPages {
           new HeadResponse(size, root, epoch, head, edit.apply(transitions));
       case EpochResponse(var quorum, var weight, var snapshot, var transitions) ->
           new EpochResponse(quorum, weight, snapshot, edit.apply(transitions));
-      case EntryList(var entries, var nextIndex, HeadProof(var head, var transitions)) ->
+      case EntryList(var entries, var nextIndex, HeadProof(var head, var transitions), _) ->
           new EntryList(entries, nextIndex, new HeadProof(head, edit.apply(transitions)));
       case ValueResponse(var value, var version, var index, var receipt) ->
           new ValueResponse(value, version, index, (Receipt) editTransitions(receipt, edit));
-      case TallyResponse(var tally, var receipt, var open, var late) ->
+      case TallyResponse(var tally, var receipt, var open, var late, var heights, var height) ->
           new TallyResponse(
               tally,
               receipt == null ? null : (Receipt) editTransitions(receipt, edit),
-              open == null ? null : (OpenBallots) editTransitions(open, edit),
-              late);
-      case OpenBallots(var signed, var opening, var position, var path, var ballots, var list) ->
-          new OpenBallots(signed, opening, position, path, ballots, edit.apply(list));
+              open == null ? null : open.withTransitions(edit.apply(open.transitions())),
+              late,
+              heights,
+              height);
       case ValueProof proof -> proof.withTransitions(edit.apply(proof.transitions()));
       case ScheduleProofs(var proofs) ->
           new ScheduleProofs(

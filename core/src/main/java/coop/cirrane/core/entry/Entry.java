@@ -42,6 +42,13 @@ public record Entry(long index, Digest previousHash, long epoch, long timestampM
     return MerkleHashes.hashLeaf(this);
   }
 
+  /** Returns the epoch whose node indexes and weights this entry uses. */
+  public long getWeightEpoch() {
+    return content instanceof Decision decision
+        ? decision.count().map(Decision.Count::weightEpoch).orElse(epoch)
+        : epoch;
+  }
+
   /** Returns the hash of the evidence that an offense or a conflict names. */
   public Optional<Digest> findEvidenceHash() {
     return switch (content) {

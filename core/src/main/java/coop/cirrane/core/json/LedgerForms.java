@@ -21,11 +21,13 @@ import coop.cirrane.core.epoch.MemberInfo;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.epoch.SnapshotChange;
+import coop.cirrane.core.evidence.EpochRecord;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.core.receipt.AnchorLink;
 import coop.cirrane.core.receipt.ConflictProof;
 import coop.cirrane.core.receipt.ConsistencyProof;
 import coop.cirrane.core.receipt.EpochChain;
@@ -183,6 +185,14 @@ final class LedgerForms {
         "proof",
         RangeProofForms::writeConflictProof,
         RangeProofForms::readConflictProof);
+    addObjectForm(
+        module,
+        EpochRecord.class,
+        "record",
+        RecordForms::writeEpochRecord,
+        RecordForms::readEpochRecord);
+    addObjectForm(
+        module, AnchorLink.class, "anchor", RangeProofForms::writeLink, RangeProofForms::readLink);
     addObjectForm(module, SignedClaim.class, "claim", VoteForms::writeClaim, VoteForms::readClaim);
     addObjectForm(module, ValueProof.class, "proof", ValueForms::writeProof, ValueForms::readProof);
     return module;

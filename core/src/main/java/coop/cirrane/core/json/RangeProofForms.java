@@ -48,13 +48,13 @@ final class RangeProofForms {
     return in.getObjects(name, Limits.MAX_NODE_COUNT, RecordForms::readEpochRecord);
   }
 
-  private static void writeLink(FieldWriter out, AnchorLink link) {
+  static void writeLink(FieldWriter out, AnchorLink link) {
     out.putObject("header", link.header(), VoteForms::writeHeader);
     link.logPath()
         .ifPresent(path -> out.put("leaf_index", path.leafIndex()).putDigests("path", path.path()));
   }
 
-  private static AnchorLink readLink(FieldReader in) {
+  static AnchorLink readLink(FieldReader in) {
     return new AnchorLink(
         in.getObject("header", VoteForms::readHeader),
         in.has("path")

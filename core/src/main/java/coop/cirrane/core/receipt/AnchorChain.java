@@ -1,5 +1,6 @@
 package coop.cirrane.core.receipt;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.HeaderExtension;
 import coop.cirrane.core.block.HeaderLogLeaf;
@@ -60,6 +61,7 @@ final class AnchorChain {
   }
 
   /** Returns the number of links from the opening header to {@code anchor}, which must be here. */
+  @CanIgnoreReturnValue
   int countLinksTo(Anchor anchor) {
     // Most chains have no gap, and need no search.
     long offset = anchor.height() - heights[0];

@@ -7,6 +7,7 @@ import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.HeaderExtension;
+import coop.cirrane.core.block.ReadPoint;
 import coop.cirrane.core.block.RecordEvidence;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
@@ -14,6 +15,7 @@ import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.evidence.EpochRecord;
 import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.proposal.SignedProposal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -64,6 +66,35 @@ public final class ProofAssembler {
         lateRecords,
         proveEntry(selection.entry, head),
         createBase(head, knownEpoch, epochNumbers));
+  }
+
+  /**
+   * Returns the ballots on a proposal that is open at {@code point}.
+   *
+   * @param knownEpoch an epoch that the reader has verified
+   */
+  public OpenBallots createOpenBallots(
+      SignedProposal proposal,
+      BlockHeader opening,
+      int position,
+      long proposalNumber,
+      List<EpochRecord> records,
+      ReadPoint point,
+      long knownEpoch) {
+    SortedSet<Long> anchorHeights = new TreeSet<>(Set.of(point.height()));
+    records.forEach(signed -> anchorHeights.add(signed.record().anchor().height()));
+    long lowestEpoch = records.isEmpty() ? point.epoch() : records.getFirst().epoch();
+    return new OpenBallots(
+        proposal,
+        opening,
+        position,
+        source.getBatchTree(opening).proveInclusion(position, opening.batchSize()),
+        proposalNumber,
+        point.hasRecords() ? linkAnchors(opening, anchorHeights) : List.of(),
+        records,
+        LongStream.range(lowestEpoch < knownEpoch ? 0 : knownEpoch, point.epoch())
+            .mapToObj(source::getTransition)
+            .toList());
   }
 
   /**

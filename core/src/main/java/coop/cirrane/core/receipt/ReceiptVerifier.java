@@ -13,6 +13,7 @@ import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.block.ReadPoint;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
@@ -174,6 +175,11 @@ public final class ReceiptVerifier {
       case ReceiptBundle legacy -> verifyLegacyBundle(legacy);
       case RangeBundle range -> Collections.unmodifiableList(verify(range));
     };
+  }
+
+  /** Checks the ballots on an open proposal. {@code point} must be that of a verified head. */
+  public OpenBallots.Count verify(OpenBallots ballots, ReadPoint point) {
+    return ballots.verify(scheme, epochChain, point);
   }
 
   /** Checks an offense entry or a conflict entry, with the signatures behind it. */

@@ -50,4 +50,9 @@ public final class RecordSelection {
   public ChoiceVector lateColumn() {
     return lateColumn;
   }
+
+  /** Returns the height of the block of each late record. */
+  public List<Long> listLateHeights() {
+    return lateRecords.stream().map(record -> record.height).toList();
+  }
 }

@@ -46,22 +46,12 @@ public final class RecordSelector {
       boolean addsLateRecords) {
     Entry.Decision decision = (Entry.Decision) entry.content();
     Entry.Decision.Count count = decision.count().orElseThrow();
-    if (weightEpochs.size() > MAX_CACHED_EPOCH_COUNT) {
-      weightEpochs.clear();
-    }
     Counter counter =
         new Counter(
-            weightEpochs.computeIfAbsent(count.weightEpoch(), WeightEpoch::new),
-            decision,
+            getWeightEpoch(count.weightEpoch()),
+            decision.yesWeight() + decision.noWeight() + decision.abstainWeight(),
             addsLateRecords);
-    for (Iterator<RecordedBlock> rest = blocks.iterator();
-        counter.needsBallots() && rest.hasNext(); ) {
-      RecordedBlock block = rest.next();
-      if (block.header().timestampMs() > proposal.proposal().deadlineMs()) {
-        break;
-      }
-      counter.addBlock(block, count.proposalNumber());
-    }
+    counter.addBlocks(blocks, proposal, count.proposalNumber());
     ChoiceVector column = counter.column.build();
     checkArgument(
         Entry.Decision.hashBallots(column).equals(decision.ballotsHash()),
@@ -75,6 +65,28 @@ public final class RecordSelector {
         counter.lateColumn.build(),
         counter.records,
         counter.lateRecords);
+  }
+
+  /**
+   * Like {@link #selectRecords}, for all ballots of {@code blocks} on a proposal without an
+   * outcome.
+   */
+  public OpenSelection selectOpenRecords(
+      SignedProposal proposal,
+      long proposalNumber,
+      long weightEpoch,
+      Iterable<RecordedBlock> blocks) {
+    WeightEpoch weights = getWeightEpoch(weightEpoch);
+    Counter counter = new Counter(weights, weights.snapshot.totalWeight(), false);
+    counter.addBlocks(blocks, proposal, proposalNumber);
+    return new OpenSelection(counter.column.build(), counter.records);
+  }
+
+  private WeightEpoch getWeightEpoch(long number) {
+    if (weightEpochs.size() > MAX_CACHED_EPOCH_COUNT) {
+      weightEpochs.clear();
+    }
+    return weightEpochs.computeIfAbsent(number, WeightEpoch::new);
   }
 
   /** Maps the signers of other epochs to the nodes of one snapshot. */
@@ -142,21 +154,31 @@ public final class RecordSelector {
     private long missingWeight;
     private int blankCount;
 
-    Counter(WeightEpoch weights, Entry.Decision decision, boolean addsLateRecords) {
+    Counter(WeightEpoch weights, long countedWeight, boolean addsLateRecords) {
       this.weights = weights;
       this.addsLateRecords = addsLateRecords;
       blankCount = weights.snapshot.nodeCount();
       column = new ChoiceVector.Builder(blankCount);
       lateColumn = new ChoiceVector.Builder(blankCount);
       hasBallot = new boolean[blankCount];
-      missingWeight = decision.yesWeight() + decision.noWeight() + decision.abstainWeight();
+      missingWeight = countedWeight;
     }
 
     boolean needsBallots() {
       return missingWeight > 0 || (addsLateRecords && blankCount > 0);
     }
 
-    void addBlock(RecordedBlock block, long number) {
+    void addBlocks(Iterable<RecordedBlock> blocks, SignedProposal proposal, long number) {
+      for (Iterator<RecordedBlock> rest = blocks.iterator(); needsBallots() && rest.hasNext(); ) {
+        RecordedBlock block = rest.next();
+        if (block.header().timestampMs() > proposal.proposal().deadlineMs()) {
+          break;
+        }
+        addBlock(block, number);
+      }
+    }
+
+    private void addBlock(RecordedBlock block, long number) {
       int[] nodeIndexes = weights.getNodeIndexes(block.header().epoch());
       block.visitBallots(
           number,

@@ -42,6 +42,8 @@ public interface LedgerArchive {
   /** Returns the proofs of rules version 4. */
   ProofArchive getProofs();
 
+  TallyArchive getTallies();
+
   /** Returns the ledger size of the latest head. */
   default long getLedgerSize() {
     return findLatestHead().map(head -> head.header().ledgerSize()).orElse(0L);
@@ -115,7 +117,12 @@ public interface LedgerArchive {
   ChoiceVector readRecordedChoices(long ledgerIndex);
 
   /** Returns the counted and the late ballots of each decision among {@code entries}, by index. */
-  Map<Long, EntryBallots> readBallots(List<Entry> entries);
+  default Map<Long, EntryBallots> readBallots(List<Entry> entries) {
+    return readBallots(entries, findLatestHead().map(head -> head.header().height()).orElse(0L));
+  }
+
+  /** Like {@link #readBallots(List)}, without the late records above {@code lastHeight}. */
+  Map<Long, EntryBallots> readBallots(List<Entry> entries, long lastHeight);
 
   /**
    * Returns the ballots that were recorded after a decision, in chain order. A late record counts

@@ -121,7 +121,9 @@ public final class ApiServer implements AutoCloseable {
     new ValueProofRoutes(node.archive(), gateway, monitor).register(router);
     FilterValidator filters = new FilterValidator(node, gateway, monitor);
     new EntryRoutes(node.archive(), gateway, monitor, filters).register(router);
-    new OpenProposalRoutes(node.archive(), gateway, filters).register(router);
+    new DryRunRoute(node.archive(), gateway, node.scheme()).register(router);
+    new OpenProposalRoute(node.archive(), gateway, filters).register(router);
+    new TallyRoute(node.archive(), gateway).register(router);
     new StatusRoute(node, gateway, monitor).register(router);
     new RecoveryRoutes(node.nodeId(), gateway).register(router);
     new DiagnosticRoutes(node, gateway, monitor, connectionTotals, certificate).register(router);

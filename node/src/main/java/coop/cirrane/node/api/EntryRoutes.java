@@ -13,6 +13,7 @@ import coop.cirrane.core.api.HeadProof;
 import coop.cirrane.core.api.ProvenEntry;
 import coop.cirrane.core.api.TimeRange;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.block.ReadPoint;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.json.Json;
@@ -73,7 +74,8 @@ final class EntryRoutes {
         "since_ms",
         "until_ms",
         "ballots",
-        "id_prefix");
+        "id_prefix",
+        ReadPoints.PARAMETER);
     router.addPublicRoute(
         "GET",
         "/v1/evidence",
@@ -84,7 +86,8 @@ final class EntryRoutes {
         "known_epoch",
         "before",
         "since_ms",
-        "until_ms");
+        "until_ms",
+        ReadPoints.PARAMETER);
     router.addPublicRoute(
         "GET",
         "/v1/events",
@@ -146,8 +149,22 @@ final class EntryRoutes {
                 createList(new EntryPage(decisions, OptionalLong.empty()), knownEpoch, hasBallots));
           });
     }
+    if (request.findText(ReadPoints.PARAMETER).isPresent()) {
+      checkArgument(request.getWaitMs() == 0, "at_height excludes wait_ms");
+      ReadPoint point = new ReadPoints(archive, gateway).awaitPoint(request);
+      return gateway.runQuery(
+          request,
+          () -> {
+            EntryPage page =
+                searchPeriod(filter, period, fromIndex, beforeIndex, pageSize, point.ledgerSize());
+            return ApiResponse.createJson(
+                new EntryList(
+                    proveEntries(page.entries(), point, hasBallots), getNextIndex(page), null));
+          });
+    }
     Supplier<EntryPage> search =
-        () -> searchPeriod(filter, period, fromIndex, beforeIndex, pageSize);
+        () ->
+            searchPeriod(filter, period, fromIndex, beforeIndex, pageSize, archive.getLedgerSize());
     awaitEntry(request, fromIndex, request.getWaitMs());
     // The last page is read again after the barrier, so that a waiting request holds no entries.
     Optional<ApiResponse> innerPage =
@@ -175,12 +192,16 @@ final class EntryRoutes {
    * A {@code beforeIndex} of -1 selects the first matches, and any other the last ones before it.
    */
   private EntryPage searchPeriod(
-      EntryFilter filter, TimeRange period, long fromIndex, long beforeIndex, int maxCount) {
-    // The end comes first, so that an entry that commits meanwhile is outside the range.
+      EntryFilter filter,
+      TimeRange period,
+      long fromIndex,
+      long beforeIndex,
+      int maxCount,
+      long ledgerSize) {
     long endIndex =
         period.untilMs() == Long.MAX_VALUE
-            ? archive.getLedgerSize()
-            : archive.findFirstIndexAt(period.untilMs());
+            ? ledgerSize
+            : Math.min(ledgerSize, archive.findFirstIndexAt(period.untilMs()));
     long startIndex =
         period.sinceMs() == 0
             ? fromIndex
@@ -199,33 +220,40 @@ final class EntryRoutes {
         : archive.listEntries(filter, fromIndex, maxCount);
   }
 
+  private static @Nullable Long getNextIndex(EntryPage page) {
+    return page.nextIndex().isPresent() ? page.nextIndex().getAsLong() : null;
+  }
+
   private EntryList createList(EntryPage page, long knownEpoch, boolean hasBallots) {
-    List<EntryDetails> entries = page.entries();
-    int count = entries.size();
-    OptionalLong next = page.nextIndex();
-    Long nextIndex = next.isPresent() ? next.getAsLong() : null;
-    if (count == 0) {
-      return new EntryList(List.of(), nextIndex, null);
+    if (page.entries().isEmpty()) {
+      return new EntryList(List.of(), getNextIndex(page), null);
     }
     Head head = archive.findLatestHead().orElseThrow();
+    return new EntryList(
+        proveEntries(page.entries(), ReadPoint.create(head.header()), hasBallots),
+        getNextIndex(page),
+        new HeadProof(
+            head, LedgerRoutes.readTransitions(archive, knownEpoch, head.header().epoch())));
+  }
+
+  private List<ProvenEntry> proveEntries(
+      List<EntryDetails> entries, ReadPoint point, boolean hasBallots) {
     Map<Long, EntryBallots> ballotsByIndex =
-        hasBallots ? archive.readBallots(Lists.transform(entries, EntryDetails::entry)) : Map.of();
+        hasBallots
+            ? archive.readBallots(Lists.transform(entries, EntryDetails::entry), point.height())
+            : Map.of();
     List<ProvenEntry> proven = new ArrayList<>();
-    for (int index = 0; index < count; index++) {
+    for (int index = 0; index < entries.size(); index++) {
       long ledgerIndex = entries.get(index).entry().index();
       boolean isLinked =
-          index + 1 < count && entries.get(index + 1).entry().index() == ledgerIndex + 1;
+          index + 1 < entries.size() && entries.get(index + 1).entry().index() == ledgerIndex + 1;
       proven.add(
           toProvenEntry(
               entries.get(index),
-              isLinked ? null : archive.proveInclusion(ledgerIndex, head.header().ledgerSize()),
+              isLinked ? null : archive.proveInclusion(ledgerIndex, point.ledgerSize()),
               ballotsByIndex.get(ledgerIndex)));
     }
-    return new EntryList(
-        proven,
-        nextIndex,
-        new HeadProof(
-            head, LedgerRoutes.readTransitions(archive, knownEpoch, head.header().epoch())));
+    return proven;
   }
 
   private static ProvenEntry toProvenEntry(

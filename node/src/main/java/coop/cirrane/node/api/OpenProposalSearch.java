@@ -5,16 +5,20 @@ import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.OpenProposalList;
+import coop.cirrane.core.block.ReadPoint;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.OpenBatch;
+import coop.cirrane.ledger.archive.LedgerArchive;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -56,14 +60,38 @@ final class OpenProposalSearch {
     }
   }
 
+  /** What a page needs of the present state. */
+  record StateBatches(List<OpenBatch> batches, long ledgerSize) {}
+
   /** Returns the input of {@link #readPage}. For the replica thread; it reads no proposal. */
-  List<OpenBatch> listBatches(LedgerState state) {
-    long firstCursor = isBackward ? beforeCursor - 1 : fromCursor;
-    return state.listOpenBatches(
-        Math.floorDiv(firstCursor, Limits.MAX_BATCH_SIZE), isBackward, MAX_BATCH_COUNT + 1);
+  StateBatches listBatches(LedgerState state, ReadPoint point) {
+    return new StateBatches(
+        state.listOpenBatches(getFirstHeight(point), isBackward, MAX_BATCH_COUNT + 1),
+        state.ledgerSize());
   }
 
-  OpenProposalList readPage(List<OpenBatch> batches) {
+  private long getFirstHeight(ReadPoint point) {
+    return isBackward
+        ? Math.min(point.height(), Math.floorDiv(beforeCursor - 1, Limits.MAX_BATCH_SIZE))
+        : fromCursor / Limits.MAX_BATCH_SIZE;
+  }
+
+  OpenProposalList readPage(LedgerArchive archive, StateBatches present, ReadPoint point) {
+    NavigableMap<Long, OpenBatch> batches =
+        PastBatches.restoreBatches(archive, point, present.batches, present.ledgerSize);
+    long firstHeight = getFirstHeight(point);
+    return searchBatches(
+        (isBackward ? batches.descendingMap() : batches)
+            .entrySet().stream()
+                .filter(
+                    batch ->
+                        isBackward ? batch.getKey() <= firstHeight : batch.getKey() >= firstHeight)
+                .map(Map.Entry::getValue)
+                .toList(),
+        point.height());
+  }
+
+  private OpenProposalList searchBatches(List<OpenBatch> batches, long height) {
     List<OpenProposalList.Item> items = new ArrayList<>();
     long itemByteCount = 0;
     long readByteCount = 0;
@@ -74,7 +102,8 @@ final class OpenProposalSearch {
         break;
       }
       if (batchIndex == MAX_BATCH_COUNT || readByteCount >= MAX_READ_BYTES) {
-        return new OpenProposalList(items, firstCursor + (isBackward ? Limits.MAX_BATCH_SIZE : 0));
+        return new OpenProposalList(
+            items, firstCursor + (isBackward ? Limits.MAX_BATCH_SIZE : 0), height);
       }
       BitSet positions = batch.selectPositions(this::matchesTerms);
       List<Integer> candidates =
@@ -86,7 +115,7 @@ final class OpenProposalSearch {
       List<SignedProposal> proposals = List.of();
       for (int position : isBackward ? candidates.reversed() : candidates) {
         if (items.size() == pageSize || itemByteCount >= ApiLimits.MAX_PAGE_VALUE_BYTES) {
-          return new OpenProposalList(items, firstCursor + position + (isBackward ? 1 : 0));
+          return new OpenProposalList(items, firstCursor + position + (isBackward ? 1 : 0), height);
         }
         if (proposals.isEmpty()) {
           proposals = readProposals(batch);
@@ -101,10 +130,10 @@ final class OpenProposalSearch {
         }
       }
     }
-    return new OpenProposalList(items, null);
+    return new OpenProposalList(items, null, height);
   }
 
-  static List<SignedProposal> readProposals(OpenBatch batch) {
+  private static List<SignedProposal> readProposals(OpenBatch batch) {
     List<SignedProposal> proposals = batch.readProposals();
     if (proposals.isEmpty()) {
       throw new ApiException(

@@ -34,6 +34,7 @@ import coop.cirrane.ledger.archive.EntryPage;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.archive.ProofArchive;
+import coop.cirrane.ledger.archive.TallyArchive;
 import coop.cirrane.ledger.execution.StateMachine;
 import coop.cirrane.ledger.table.KeyValue;
 import coop.cirrane.ledger.values.ValueView;
@@ -64,6 +65,7 @@ final class DiskLedgerArchive implements LedgerArchive {
   private final Ledger ledger;
   private final BallotReader ballotReader;
   private final DiskProofArchive proofs;
+  private final TallyArchive tallies;
   private final LatestValues latestValues;
 
   /** A carried batch has decisions in several epochs, each with its own ballots. */
@@ -79,12 +81,18 @@ final class DiskLedgerArchive implements LedgerArchive {
     this.ledger = ledger;
     ballotReader = new BallotReader(store);
     proofs = new DiskProofArchive(store, ledger);
+    tallies = new DiskTallyArchive(store, ledger);
     latestValues = new LatestValues(store, ledger);
   }
 
   @Override
   public ProofArchive getProofs() {
     return proofs;
+  }
+
+  @Override
+  public TallyArchive getTallies() {
+    return tallies;
   }
 
   @Override
@@ -282,13 +290,14 @@ final class DiskLedgerArchive implements LedgerArchive {
   }
 
   @Override
-  public Map<Long, EntryBallots> readBallots(List<Entry> entries) {
-    Map<Long, EntryBallots> ballotsByIndex = new HashMap<>();
+  public Map<Long, EntryBallots> readBallots(List<Entry> entries, long lastHeight) {
+    Map<Long, EntryBallots> ballotsByIndex =
+        new HashMap<>(
+            tallies.readBallots(
+                entries.stream().filter(DiskLedgerArchive::hasCount).toList(), lastHeight));
     EntryReader reader = new EntryReader(store);
     for (Entry entry : entries) {
-      if (hasCount(entry)) {
-        ballotsByIndex.put(entry.index(), proofs.readBallots(entry.index()));
-      } else if (entry.content() instanceof Entry.Decision) {
+      if (!hasCount(entry) && entry.content() instanceof Entry.Decision) {
         LateBallotReader ballots = createLateReader(reader, entry);
         ballotsByIndex.put(
             entry.index(),

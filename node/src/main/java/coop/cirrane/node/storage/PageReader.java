@@ -9,10 +9,12 @@ import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.evidence.EpochRecord;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.ChainSource;
+import coop.cirrane.core.receipt.OpenSelection;
 import coop.cirrane.core.receipt.RecordSelection;
 import coop.cirrane.core.receipt.RecordSelector;
 import coop.cirrane.core.receipt.RecordedBlock;
 import coop.cirrane.node.storage.RecordIndex.Opening;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -26,10 +28,14 @@ import org.jspecify.annotations.Nullable;
  * page, and reads a block only when the count needs it. Not thread-safe.
  */
 final class PageReader {
+  private static final int MAX_RETAINED_BYTE_COUNT = 32 << 20;
+
   private final DiskLedgerStore store;
   private final ChainSource source;
   private final long lastHeight;
   private final NavigableMap<Long, PageBlocks> pagesByLastNumber = new TreeMap<>();
+  private final Map<Long, RecordedBlock> retainedBlocks = new HashMap<>();
+  private long retainedByteCount;
 
   /**
    * @param endHeight the first height that was not held at the search, or the one after {@link
@@ -70,8 +76,26 @@ final class PageReader {
         proposal,
         entry,
         batch.header(),
-        () -> Iterators.transform(iterateHeights(page, proposal), this::getRecords),
+        () ->
+            Iterators.transform(
+                iterateHeights(page, proposal),
+                addsLateRecords ? this::retainRecords : this::getRecords),
         addsLateRecords);
+  }
+
+  OpenSelection selectOpenRecords(RecordSelector selector, long number, long weightEpoch) {
+    PageBlocks page = getPage(number);
+    SignedProposal proposal =
+        store
+            .getDecodedBlocks()
+            .getBatch(page.opening.height())
+            .proposals()
+            .get((int) (number - page.opening.firstNumber()));
+    return selector.selectOpenRecords(
+        proposal,
+        number,
+        weightEpoch,
+        () -> Iterators.transform(iterateHeights(page, proposal), this::getRecords));
   }
 
   /** Returns a voter's records with a choice on {@code number} up to the deadline, in order. */
@@ -140,6 +164,28 @@ final class PageReader {
   private RecordedBlock getPreparedRecords(long height, PreparedBlocks.Batch batch) {
     RecordedBlock block = store.getPreparedBlocks().findRecords(height, batch);
     return block != null ? block : getRecords(height);
+  }
+
+  /**
+   * Late ballots take every block of a page for each of its decisions. The shared cache would evict
+   * them in that order, so this reader keeps the first ones itself.
+   */
+  private RecordedBlock retainRecords(long height) {
+    RecordedBlock block = retainedBlocks.get(height);
+    if (block == null) {
+      store.countBallotBlockRead();
+      block = getRecords(height);
+      if (!isFull()) {
+        retainedBlocks.put(height, block);
+        retainedByteCount += block.getByteCount();
+      }
+    }
+    return block;
+  }
+
+  /** Returns whether this reader retains no further block. */
+  boolean isFull() {
+    return retainedByteCount >= MAX_RETAINED_BYTE_COUNT;
   }
 
   private RecordedBlock getRecords(long height) {

@@ -272,7 +272,7 @@ class ClientTest {
     assertRefused(
         (_, _) -> cluster.get(0, "/v1/entries?from=" + first.index()).body(),
         each -> each.listEntries(query.withPeriod(new TimeRange(0, first.timestampMs())), TIMEOUT),
-        "/v1/entries");
+        "/v1/entries?from=" + first.index() + "&limit=2");
     assertRefused(
         (_, _) -> cluster.get(0, "/v1/entries?limit=1&before=" + (second.index() + 1)).body(),
         each ->

@@ -307,7 +307,7 @@ public final class RandomLedger {
   }
 
   /** Executes the blocks that {@code ledger} lacks up to {@code lastHeight}. */
-  void copyBlocks(Ledger ledger, long lastHeight) {
+  public void copyBlocks(Ledger ledger, long lastHeight) {
     for (long height = ledger.getFinalizedState().height() + 1; height <= lastHeight; height++) {
       ChainSegment segment = chain.store().readChain(height, 0, 1).orElseThrow();
       Block block = ByteReader.decode(segment.blocks().getFirst().encode(), Block::read);

@@ -1,0 +1,130 @@
+package coop.cirrane.node.api;
+
+import coop.cirrane.core.api.ApiException;
+import coop.cirrane.core.api.ApiLimits;
+import coop.cirrane.core.api.DryRunResult;
+import coop.cirrane.core.block.ReadPoint;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.epoch.SnapshotChange;
+import coop.cirrane.core.proposal.KeyChange;
+import coop.cirrane.core.proposal.MemberSignature;
+import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.crypto.Ed25519Signature;
+import coop.cirrane.crypto.SignatureScheme;
+import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.Rejection;
+import coop.cirrane.ledger.archive.LedgerArchive;
+import coop.cirrane.ledger.governance.GovernedValues;
+import coop.cirrane.ledger.governance.PendingChanges;
+import coop.cirrane.ledger.table.KeyValue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The route that forecasts the effect of an unsigned proposal at one height. A refusal follows the
+ * present state and time, as that of a submission does.
+ */
+record DryRunRoute(LedgerArchive archive, ReplicaGateway gateway, SignatureScheme scheme) {
+  private static final MemberSignature NO_SIGNATURE =
+      new MemberSignature(
+          0, 1, List.of(), Ed25519Signature.fromBytes(new byte[Ed25519Signature.LENGTH]));
+
+  void register(Router router) {
+    router.addPublicRoute(
+        "POST", "/v1/proposals/dry-run", this::previewProposal, ReadPoints.PARAMETER);
+  }
+
+  private ApiResponse previewProposal(ApiRequest request) throws InterruptedException {
+    SignedProposal unsigned = new SignedProposal(request.parseBody(Proposal.class), NO_SIGNATURE);
+    // Only a barrier shows whether this node's clock is right.
+    if (request.findText(ReadPoints.PARAMETER).isPresent()) {
+      gateway.awaitBarrier();
+    }
+    ReadPoint point = new ReadPoints(archive, gateway).awaitPoint(request);
+    long nowMs = gateway.readPresentTime().requireTimeMs("the deadline is valid");
+    Optional<PendingChanges> pendingChanges =
+        gateway.readState(
+            state -> {
+              checkProposal(state, unsigned, nowMs);
+              return state.height() == point.height()
+                  ? Optional.of(state.copyPendingChanges())
+                  : Optional.empty();
+            });
+    // Reading the keys and checking new nodes' keys is too slow for the replica thread.
+    return gateway.runQuery(
+        request,
+        () ->
+            ApiResponse.createJson(
+                forecastEffect(
+                    unsigned.proposal(),
+                    point,
+                    pendingChanges.orElseGet(() -> restorePendingChanges(point)))));
+  }
+
+  private static void checkProposal(LedgerState state, SignedProposal unsigned, long nowMs) {
+    Optional<Rejection> rejection = state.checkProposal(unsigned, nowMs);
+    if (rejection.isPresent()) {
+      throw new ApiException(ApiErrors.fromRejection(rejection.get()));
+    }
+  }
+
+  /** Requires a block after {@code point}. Changes are pending only directly before a boundary. */
+  private PendingChanges restorePendingChanges(ReadPoint point) {
+    List<SnapshotChange> changes =
+        archive.findEpoch(point.epoch() + 1).stream()
+            .map(next -> archive.readTransitions(point.epoch(), next.number()).getFirst())
+            .filter(transition -> transition.closingHead().header().height() == point.height() + 1)
+            .flatMap(transition -> transition.changes().stream())
+            .toList();
+    return new PendingChanges(
+        archive.findEpoch(point.epoch()).orElseThrow().snapshot(), changes, scheme);
+  }
+
+  private DryRunResult forecastEffect(
+      Proposal proposal, ReadPoint point, PendingChanges pendingChanges) {
+    List<KeyChange> changes = proposal.changes();
+    List<DryRunResult.Key> keys = new ArrayList<>();
+    Snapshot snapshot = pendingChanges.getSnapshot();
+    long valueLength = 0;
+    for (KeyChange change : changes) {
+      Optional<KeyValue> current =
+          GovernedValues.findCurrent(
+              snapshot, change.type(), change.key(), findValue(change, point));
+      String value =
+          valueLength < ApiLimits.MAX_PAGE_VALUE_BYTES
+              ? current.map(KeyValue::value).orElse(null)
+              : null;
+      keys.add(
+          new DryRunResult.Key(
+              change.type(), change.key(), current.map(KeyValue::version).orElse(0L), value));
+      valueLength += value == null ? 0 : value.length();
+    }
+    Epoch epoch = archive.findEpoch(point.epoch()).orElseThrow();
+    return new DryRunResult(
+        epoch.number(),
+        epoch.getRequiredWeight(proposal),
+        epoch.snapshot().totalWeight(),
+        keys.getFirst().currentVersion(),
+        keys.getFirst().currentValue(),
+        pendingChanges
+            .applyChanges(changes, index -> keys.get(index).currentVersion())
+            .orElse(null),
+        keys.size() > 1 ? keys : null,
+        point.height(),
+        null);
+  }
+
+  private Optional<KeyValue> findValue(KeyChange change, ReadPoint point) {
+    return archive
+        .findLatestValue(change.type(), change.key())
+        .flatMap(
+            latest ->
+                latest.ledgerIndex() < point.ledgerSize()
+                    ? Optional.of(latest)
+                    : archive.findValueAtSize(
+                        change.type(), change.key(), latest, point.ledgerSize()));
+  }
+}
