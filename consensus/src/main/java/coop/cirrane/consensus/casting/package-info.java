@@ -1,5 +1,5 @@
 /**
  * Takes a node's own choices from its policy to the final tally, from rules version 4 on. See
- * docs/internals/casting.md.
+ * docs/internals/ballots.md.
  */
 package coop.cirrane.consensus.casting;
