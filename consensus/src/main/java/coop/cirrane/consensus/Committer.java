@@ -96,12 +96,11 @@ final class Committer {
         block.header().parentHash().equals(replica.getFinalizedState().blockHash()),
         "the block at view %s does not extend the ledger",
         block.view());
-    if (block.header().closesEpoch()) {
-      instance.claimExchange.onCommitted(executed);
-    }
+
     replica.ledger().commit(executed, head);
     shared.forkDetector.onCommitted(block, instance.certificates.getUncommittedFinalizations());
     shared.outbox.onCommitted(executed);
+    shared.offenses.onCommitted(executed);
 
     shared.blockClock.onCommitted();
     shared.fence.onCommitted(executed, head.isPresent());

@@ -6,8 +6,7 @@ import coop.cirrane.consensus.casting.RecordCaster;
 import coop.cirrane.consensus.dissemination.Disseminator;
 import coop.cirrane.consensus.dissemination.PartReceiver;
 import coop.cirrane.consensus.dissemination.Relay;
-import coop.cirrane.consensus.evidence.ClaimExchange;
-import coop.cirrane.consensus.evidence.EquivocationDetector;
+import coop.cirrane.consensus.evidence.CurrentEpoch;
 import coop.cirrane.consensus.host.BlockStage;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.LeaderTargets;
@@ -46,6 +45,7 @@ import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.range.RangeChoices;
+import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
@@ -54,7 +54,7 @@ import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One epoch's consensus components. Messages change their state and request an advance, in which
@@ -71,12 +71,12 @@ final class EpochInstance {
   final EpochContext context;
   final CertificateStore certificates;
   final BlockTree tree;
-  private final EquivocationDetector detector;
+
   private final RecordCaster caster;
 
   private final Pacemaker pacemaker;
   private final Voter voter;
-  final ClaimExchange claimExchange;
+
   private final SubmissionRouter submissions;
   private final SharedComponents shared;
   private final Recovery recovery;
@@ -105,11 +105,8 @@ final class EpochInstance {
   private boolean isAdvanceScheduled;
   private long nullifiedWindowCount;
 
-  EpochInstance(
-      EpochContext context,
-      SharedComponents shared,
-      ClaimExchange.Services claimServices,
-      CarriedState carried) {
+  EpochInstance(EpochContext context, SharedComponents shared, CarriedState carried) {
+
     this.context = context;
     this.shared = shared;
     recovery = shared.recovery;
@@ -121,12 +118,14 @@ final class EpochInstance {
     pacemaker =
         new Pacemaker(context, certificates, tree, shared.viewTimeout, shared.windowHistory);
     availability = new Availability(context, certificates, shared.clockProbe);
-    claimExchange = new ClaimExchange(context, certificates, claimServices);
-    detector = claimExchange.detector;
+
     fetcher = new BlockFetcher(context, certificates, tree, pacemaker);
     relay = new Relay(context, certificates, tree, availability);
-    receiver = new BlockReceiver(context, certificates, tree, pacemaker, fetcher, relay, detector);
-    parts = new PartReceiver(context, certificates, tree, relay, detector, this::onAssembledBlock);
+    receiver =
+        new BlockReceiver(context, certificates, tree, pacemaker, fetcher, relay, shared.offenses);
+    parts =
+        new PartReceiver(
+            context, certificates, tree, relay, shared.offenses, this::onAssembledBlock);
     disseminator = new Disseminator(context, relay, parts);
     voter =
         new Voter(
@@ -151,7 +150,7 @@ final class EpochInstance {
             disseminator,
             outbox,
             recordSender,
-            caster::streamOverdueRecords,
+            this::streamOverdueRecords,
             this::proposeSoon);
     proposer =
         new Proposer(
@@ -183,6 +182,12 @@ final class EpochInstance {
             consents);
   }
 
+  private Stream<RangeRecord> streamOverdueRecords(long sentBeforeMs) {
+    return Stream.concat(
+        shared.recordCaster.streamOverdueRecords(sentBeforeMs),
+        shared.offenses.streamOverdueRecords(sentBeforeMs));
+  }
+
   /** Loads what this node stored in this epoch before it started. It verified all of it then. */
   void restoreState(List<SignedBlock> storedBlocks) {
     long epochNumber = context.getEpochNumber();
@@ -209,6 +214,7 @@ final class EpochInstance {
 
   void startEpoch() {
     outbox.onEpochStarted(context, submissions);
+    shared.offenses.onEpochStarted(new CurrentEpoch(context, certificates, recordSender));
     caster.onEpochStarted(new CastingEpoch(context, tree, recordSender, submissions::submitFence));
     recovery.onEpochStarted(context, certificates, tree, submissions::submitFence, voter::disable);
 
@@ -276,7 +282,8 @@ final class EpochInstance {
                   context.getEpochNumber(),
                   certificates.getCertificatesFrom(
                       Math.clamp(request.fromView(), Views.BASE_VIEW, Views.MAX_VIEW))));
-      case Message.Claims claims -> claimExchange.onClaims(senderIndex, claims);
+      case Message.ForwardedVotes _ -> {} // The offense detector has taken them.
+
       default ->
           throw new IllegalArgumentException(
               "not a consensus message: " + message.getClass().getSimpleName());
@@ -328,7 +335,8 @@ final class EpochInstance {
 
   private void onVote(int senderIndex, Message.Vote vote) {
     Statement statement = vote.statement();
-    if (!claimExchange.holdVote(senderIndex, vote)) {
+    if (statement.kind() == VoteKind.PROPOSE
+        || !shared.offenses.isCollectable(statement.window())) {
       return;
     }
     collector.onVote(senderIndex, vote);
@@ -383,7 +391,7 @@ final class EpochInstance {
               List.of()));
     } else if (certificates.isNeeded(certificate.statement())) {
       certificates.add(certificate);
-      detector.addCertificate(certificate);
+      shared.offenses.addCertificate(certificate);
       recovery.checkCertificate(certificate);
       if (certificate.kind() != VoteKind.NULLIFY) {
         context
@@ -471,7 +479,7 @@ final class EpochInstance {
   void onCommitted(ExecutedBlock executed, Optional<Head> head) {
     Block block = executed.block();
     certificates.onCommitted(block.view());
-    claimExchange.onCommitted(executed);
+
     tree.prune();
     caster.onCommitted(executed);
 
@@ -502,7 +510,6 @@ final class EpochInstance {
     consents.runMaintenance();
     pipeline.runMaintenance();
 
-    claimExchange.runMaintenance();
     collector.prune();
   }
 
@@ -548,7 +555,7 @@ final class EpochInstance {
             getPhase().isVoting(),
             recovery.getHighestWindow(context.getEpochNumber(), certificates.getCurrentWindow()),
             certificates.getHighestCertificates(),
-            claimExchange.findVotes(senderIndex)));
+            shared.offenses.listHighestVotes(senderIndex)));
   }
 
   /** A forced node votes before this holds. */
@@ -558,19 +565,11 @@ final class EpochInstance {
 
   /**
    * Returns false while this node waits for the nullification of a window, or recovers without new
-   * commits, each of which adds claims.
+   * commits, each of which adds signatures.
    */
   boolean isFollowingQuorum(boolean hasCommitted) {
     return (hasCommitted || getPhase() != ReplicaStatus.Phase.RECOVERING)
         && !voter.hasNullifiedCurrentView();
-  }
-
-  /** Leaves out the nearest windows, whose leaders have no time for pairings and broadcasts. */
-  List<String> getUpcomingLeaderIds() {
-    return IntStream.rangeClosed(3, 5)
-        .map(offset -> context.schedule.getLeader(certificates.getCurrentWindow() + offset))
-        .mapToObj(context::getNodeId)
-        .toList();
   }
 
   ReplicaStatus getStatus() {

@@ -1,6 +1,5 @@
 package coop.cirrane.consensus;
 
-import coop.cirrane.consensus.evidence.ClaimRouter;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.pacing.CatchUpRules;
@@ -13,10 +12,8 @@ final class MessageRouter {
   private final SharedComponents shared;
   private final Committer committer;
   private final EarlyMessages earlyMessages = new EarlyMessages();
-  private final ClaimRouter claimRouter;
 
-  MessageRouter(SharedComponents shared, Committer committer, ClaimRouter claimRouter) {
-    this.claimRouter = claimRouter;
+  MessageRouter(SharedComponents shared, Committer committer) {
     this.shared = shared;
     this.committer = committer;
     replica = shared.replica;
@@ -27,8 +24,9 @@ final class MessageRouter {
     if (shared.findFork().isPresent()) {
       return;
     }
+    shared.offenses.onMessage(peerId, message);
     if (instance.context.isReplaying() && !isUsefulDuringReplay(instance, message)) {
-      claimRouter.routeClaims(peerId, message);
+
       return;
     }
     if (message instanceof Message.HeadAnnouncement announcement) {
@@ -39,7 +37,7 @@ final class MessageRouter {
     EpochContext context = instance.context;
     int senderIndex = context.epoch.snapshot().indexOf(peerId);
     if (senderIndex >= 0 && context.isIgnored(senderIndex)) {
-      claimRouter.routeClaims(peerId, message);
+
       return;
     }
     long epochNumber = context.getEpochNumber();
@@ -63,14 +61,14 @@ final class MessageRouter {
         instance
             .answerRecovery(senderIndex, query)
             .ifPresent(reply -> sendReply(context, peerId, reply));
-        claimRouter.scheduleResend(peerId);
+        shared.offenses.scheduleResend(peerId);
       }
       default -> {
         if (message.epoch() == epochNumber && senderIndex >= 0) {
           routeCurrentMessage(instance, senderIndex, message);
           return;
         }
-        claimRouter.routeClaims(peerId, message);
+
         if (message.epoch() == epochNumber + 1 && senderIndex >= 0) {
           earlyMessages.add(peerId, message);
         } else if (message.epoch() < epochNumber) {
@@ -87,7 +85,7 @@ final class MessageRouter {
           Message.Records _,
           Message.InputSubmission _,
           Message.InputEscalation _,
-          Message.Claims _ ->
+          Message.ForwardedVotes _ ->
           false;
       case Message.Part _, Message.BlockAnnouncement _ ->
           !CatchUpRules.isFarBehind(instance.certificates)

@@ -2,8 +2,7 @@ package coop.cirrane.consensus;
 
 import coop.cirrane.consensus.casting.OwnFence;
 import coop.cirrane.consensus.casting.RecordCaster;
-import coop.cirrane.consensus.evidence.ClaimLog;
-import coop.cirrane.consensus.evidence.RetentionClock;
+import coop.cirrane.consensus.evidence.OffenseDetector;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.StepDelays;
 import coop.cirrane.consensus.mempool.Outbox;
@@ -36,8 +35,7 @@ final class SharedComponents {
   final WindowHistory windowHistory = new WindowHistory();
   final ForkDetector forkDetector;
   final ChainSync chainSync;
-  final RetentionClock retentionClock = new RetentionClock();
-  final ClaimLog claimLog;
+  final OffenseDetector offenses;
 
   final OwnFence fence;
   final RecordCaster recordCaster;
@@ -50,7 +48,7 @@ final class SharedComponents {
     fence = new OwnFence(replica);
     recordCaster = new RecordCaster(fence);
     recovery = new Recovery(replica, journalRecords, fence);
-    claimLog = new ClaimLog(replica, retentionClock, outbox::streamEvidence);
+    offenses = new OffenseDetector(replica, outbox);
 
     barriers = new ReadBarriers(replica);
     blockServer = new BlockServer(replica);
@@ -64,7 +62,7 @@ final class SharedComponents {
   }
 
   private void logEvidence(Evidence evidence) {
-    claimLog.addEvidence(evidence);
+    offenses.logEvidence(evidence);
   }
 
   /** Keeps the first fork. The step loop halts the replica when the current step ends. */

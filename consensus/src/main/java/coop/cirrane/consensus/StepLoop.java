@@ -3,15 +3,11 @@ package coop.cirrane.consensus;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import coop.cirrane.consensus.evidence.ClaimExchange;
-import coop.cirrane.consensus.evidence.ClaimLimit;
-import coop.cirrane.consensus.evidence.ClaimRouter;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.EpochCertificate;
 import coop.cirrane.consensus.protocol.Message;
-import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.sync.ChainComparator;
 import coop.cirrane.core.block.SignedBlock;
@@ -32,10 +28,9 @@ final class StepLoop {
   private final SharedComponents shared;
   private final Committer committer;
   private final MessageRouter router;
-  private final ClaimRouter claimRouter;
+
   private final Pruner pruner;
 
-  private final ClaimExchange.Services claimServices;
   private final List<SignedBlock> storedBlocks;
   private EpochInstance instance;
 
@@ -57,19 +52,9 @@ final class StepLoop {
     shared = new SharedComponents(replica, journalRecords);
     committer = new Committer(shared);
 
-    claimRouter =
-        new ClaimRouter(shared.retentionClock, shared.claimLog, this::createClosedExchange);
-
-    router = new MessageRouter(shared, committer, claimRouter);
+    router = new MessageRouter(shared, committer);
     pruner = new Pruner(replica, shared.recovery);
 
-    claimServices =
-        new ClaimExchange.Services(
-            shared.retentionClock,
-            shared.claimLog,
-            new ClaimLimit(64 << 20, 0),
-            shared.outbox::addOwnEvidence,
-            () -> getInstance().getUpcomingLeaderIds());
     instance = createInstance(EpochInstance.CarriedState.createInitial());
   }
 
@@ -103,7 +88,7 @@ final class StepLoop {
 
   void onPeerDisconnected(String peerId) {
     if (!isHalted) {
-      runStep(() -> claimRouter.scheduleResend(peerId));
+      runStep(() -> shared.offenses.scheduleResend(peerId));
     }
   }
 
@@ -126,7 +111,7 @@ final class StepLoop {
       if (!isHalted) {
         finishStep();
       }
-      shared.claimLog.flush();
+      shared.offenses.onStepEnded();
       return result;
     } finally {
       isInStep = false;
@@ -168,7 +153,7 @@ final class StepLoop {
 
   private EpochInstance createInstance(EpochInstance.CarriedState carried) {
     EpochContext context = createContext(replica.getFinalizedState().epoch());
-    return new EpochInstance(context, shared, claimServices, carried);
+    return new EpochInstance(context, shared, carried);
   }
 
   private EpochContext createContext(Epoch epoch) {
@@ -179,27 +164,10 @@ final class StepLoop {
         message -> router.routeMessage(instance, replica.identity().nodeId(), message));
   }
 
-  /** Returns empty if the ledger has no closed epoch with that number. */
-  private Optional<ClaimExchange> createClosedExchange(long epochNumber) {
-    return replica
-        .ledger()
-        .findClosingHead(epochNumber)
-        .map(
-            head -> {
-              EpochContext context =
-                  createContext(replica.ledger().findEpoch(epochNumber).orElseThrow());
-              context.close();
-              return new ClaimExchange(
-                  context, new CertificateStore(head.header().view()), claimServices);
-            });
-  }
-
-  /** Hands over the window and writes the held claims, before the process stops. */
+  /** Hands over the window and writes the held signatures, before the process stops. */
   void prepareShutdown() {
     instance.yieldLeadership();
-    if (!isHalted) {
-      claimRouter.writeCheckpoint();
-    }
+    shared.offenses.prepareShutdown();
   }
 
   private void startInstance() {
@@ -217,9 +185,6 @@ final class StepLoop {
     storedBlocks.removeIf(
         signed -> signed.block().header().epoch() <= instance.context.getEpochNumber());
     instance.startEpoch();
-    shared.claimLog.drainStoredEvidence(
-        instance.context.getEpochNumber(), shared.outbox::addOwnEvidence);
-    claimRouter.onEpochStarted(instance.claimExchange);
 
     instance.context.runLater(0, () -> router.routeEarlyMessages(instance));
     shared.barriers.onEpochStarted(instance.context);
@@ -262,14 +227,13 @@ final class StepLoop {
       maintenanceMs = nowMs;
       long previousHeight = maintenanceHeight;
       maintenanceHeight = replica.getFinalizedState().height();
-      if (instance.isFollowingQuorum(maintenanceHeight > previousHeight)) {
-        shared.retentionClock.addElapsedTime(Tuning.MAINTENANCE_INTERVAL_MS);
-      }
+
       shared.outbox.runMaintenance();
       instance.runMaintenance();
 
       pruner.prune(instance);
-      claimRouter.runMaintenance();
+      shared.offenses.runMaintenance(
+          instance.isFollowingQuorum(maintenanceHeight > previousHeight));
     }
     instance.tick();
   }

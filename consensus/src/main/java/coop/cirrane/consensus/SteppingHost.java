@@ -2,7 +2,6 @@ package coop.cirrane.consensus;
 
 import coop.cirrane.consensus.ballotsigning.BallotRequest;
 import coop.cirrane.consensus.ballotsigning.BallotResult;
-import coop.cirrane.consensus.host.ClaimChunk;
 import coop.cirrane.consensus.host.Host;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.signing.SigningRequest;
@@ -80,18 +79,13 @@ record SteppingHost(
   }
 
   @Override
-  public Iterable<byte[]> takeStoredClaims() {
-    return host.takeStoredClaims();
+  public Iterable<byte[]> takeStoredSignatures() {
+    return host.takeStoredSignatures();
   }
 
   @Override
-  public void appendClaims(ClaimChunk chunk) {
-    host.appendClaims(chunk);
-  }
-
-  @Override
-  public void replacePendingClaims(byte[] chunk, Runnable onDurable) {
-    host.replacePendingClaims(chunk, () -> runStep.accept(onDurable));
+  public void appendSignatures(byte[] chunk, boolean startsGeneration) {
+    host.appendSignatures(chunk, startsGeneration);
   }
 
   @Override

@@ -9,6 +9,7 @@ import coop.cirrane.core.block.UpgradeConsent;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.ledger.offense.VoteArchive;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -109,9 +110,6 @@ public interface Ledger {
    */
   boolean hasProposal(Digest proposalId);
 
-  /** See {@link LedgerStore#findBallotChecks}. Thread-safe. */
-  Optional<BallotChecks> findBallotChecks(BallotChecks.Kind kind, long fromHeight);
-
   /**
    * Returns the selected ballots as the stored blocks of one epoch hold them, also after the batch
    * or the epoch has closed. It reads up to 32 of the blocks that the index names from {@code
@@ -145,4 +143,9 @@ public interface Ledger {
 
   /** Like {@link #findChoiceConflicts}, for one signer's late records in the block. */
   List<Evidence> findRecordConflicts(long height, int signerIndex);
+
+  /** See {@link LedgerStore#getPageHistory}. Thread-safe. */
+  PageHistory getPageHistory(long number);
+
+  VoteArchive getVoteArchive();
 }

@@ -4,6 +4,7 @@ import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.ledger.table.StateReader;
 import coop.cirrane.ledger.table.StateSnapshot;
@@ -49,12 +50,17 @@ public interface LedgerStore extends StateReader {
    */
   void scanBallotBlocks(AddedBallots filter, long fromHeight, Predicate<Block> visitor);
 
-  /** Returns the lowest stored checks of {@code kind} from {@code fromHeight} on. */
-  Optional<BallotChecks> findBallotChecks(BallotChecks.Kind kind, long fromHeight);
-
   /** Returns empty if the store keeps no indexes of its history. Callable from any thread. */
   default Optional<ChainHistory> openHistory() {
     return Optional.empty();
+  }
+
+  /**
+   * Returns the blocks that recorded a ballot on the page of an opened proposal number, from an
+   * index. Throws {@link HistoryUnavailableException} if the store may lack one.
+   */
+  default PageHistory getPageHistory(long number) {
+    throw new HistoryUnavailableException("the store keeps no history");
   }
 
   /** Returns the height of the first block of an epoch that has started. */

@@ -7,6 +7,9 @@ import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
+import coop.cirrane.ledger.engine.BlockOutcome;
+import coop.cirrane.ledger.page.PageLayout;
 import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.ledger.table.StateSnapshot;
 import java.util.ArrayList;
@@ -19,7 +22,9 @@ import java.util.function.Predicate;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
 import org.pcollections.PSortedMap;
+import org.pcollections.PSortedSet;
 import org.pcollections.TreePMap;
+import org.pcollections.TreePSet;
 
 /** A store whose writes are durable only after {@link #sync}. */
 public final class InMemoryLedgerStore implements LedgerStore {
@@ -45,7 +50,7 @@ public final class InMemoryLedgerStore implements LedgerStore {
       PSortedMap<Long, Block> blocks,
       PSortedMap<Long, List<Entry>> entriesByHeight,
       PMap<Digest, PSortedMap<Long, AddedBallots>> ballotsByBatch,
-      PSortedMap<Long, List<BallotChecks>> checksByHeight,
+      PSortedMap<Long, PSortedSet<Long>> heightsByLastNumber,
       PSortedMap<Long, Head> heads,
       PSortedMap<Long, EpochTransition> transitions)
       implements StateSnapshot {
@@ -141,7 +146,7 @@ public final class InMemoryLedgerStore implements LedgerStore {
             contents.blocks,
             contents.entriesByHeight,
             contents.ballotsByBatch,
-            contents.checksByHeight,
+            contents.heightsByLastNumber,
             contents.heads.tailMap(height),
             contents.transitions);
   }
@@ -154,7 +159,7 @@ public final class InMemoryLedgerStore implements LedgerStore {
   @Override
   public synchronized void append(ExecutedBlock block, Optional<Head> head) {
     long height = block.block().header().height();
-    List<BallotChecks> checks = BallotChecks.listForBlock(block);
+
     PMap<Digest, PSortedMap<Long, AddedBallots>> ballotsByBatch = contents.ballotsByBatch;
     for (AddedBallots added : block.addedBallots()) {
       ballotsByBatch =
@@ -170,9 +175,7 @@ public final class InMemoryLedgerStore implements LedgerStore {
             contents.blocks.plus(height, block.block()),
             contents.entriesByHeight.plus(height, block.entries()),
             ballotsByBatch,
-            checks.isEmpty()
-                ? contents.checksByHeight
-                : contents.checksByHeight.plus(height, checks),
+            indexPages(block),
             head.isPresent() ? contents.heads.plus(height, head.get()) : contents.heads,
             block.block().header().closesEpoch()
                 ? contents.transitions.plus(
@@ -189,7 +192,7 @@ public final class InMemoryLedgerStore implements LedgerStore {
             contents.blocks,
             contents.entriesByHeight,
             contents.ballotsByBatch,
-            contents.checksByHeight,
+            contents.heightsByLastNumber,
             contents.heads,
             contents.transitions));
   }
@@ -206,7 +209,7 @@ public final class InMemoryLedgerStore implements LedgerStore {
             contents.blocks,
             contents.entriesByHeight,
             contents.ballotsByBatch,
-            contents.checksByHeight,
+            contents.heightsByLastNumber,
             contents.heads.plus(base.head().header().height(), base.head()),
             transitions));
     sync();
@@ -277,13 +280,31 @@ public final class InMemoryLedgerStore implements LedgerStore {
     }
   }
 
+  private PSortedMap<Long, PSortedSet<Long>> indexPages(ExecutedBlock block) {
+    PSortedMap<Long, PSortedSet<Long>> index = contents.heightsByLastNumber;
+    if (block instanceof BlockOutcome outcome) {
+      if (outcome.block().header().batchSize() > 0) {
+        index = index.plus(outcome.state().nextNumber() - 1, TreePSet.empty());
+      }
+      for (PageLayout page : outcome.votedPages()) {
+        index =
+            index.plus(
+                page.lastNumber(),
+                index
+                    .getOrDefault(page.lastNumber(), TreePSet.empty())
+                    .plus(outcome.state().height()));
+      }
+    }
+    return index;
+  }
+
   @Override
-  public synchronized Optional<BallotChecks> findBallotChecks(
-      BallotChecks.Kind kind, long fromHeight) {
-    return contents.checksByHeight.tailMap(fromHeight).values().stream()
-        .flatMap(List::stream)
-        .filter(checks -> checks.kind() == kind)
-        .findFirst();
+  public synchronized PageHistory getPageHistory(long number) {
+    Map.Entry<Long, PSortedSet<Long>> page = contents.heightsByLastNumber.ceilingEntry(number);
+    if (page == null) {
+      throw new HistoryUnavailableException("the store lacks the page of number " + number);
+    }
+    return new PageHistory(page.getKey(), List.copyOf(page.getValue()));
   }
 
   @Override

@@ -25,8 +25,8 @@ import coop.cirrane.node.config.NodeConfig;
 import coop.cirrane.node.config.SigningKeys;
 import coop.cirrane.node.config.TlsKey;
 import coop.cirrane.node.disk.BlockLog;
-import coop.cirrane.node.disk.ClaimFiles;
 import coop.cirrane.node.disk.DataDirectory;
+import coop.cirrane.node.disk.SignatureFiles;
 import coop.cirrane.node.explorer.ExplorerRoutes;
 import coop.cirrane.node.health.PeerHealth;
 import coop.cirrane.node.health.VoterFault;
@@ -159,7 +159,7 @@ public final class CirraneNode implements AutoCloseable {
                 transport,
                 signer,
                 blockLog,
-                resources.add(new ClaimFiles(directory.getClaimDirectory())),
+                resources.add(new SignatureFiles(directory.getClaimDirectory())),
                 storage::sync,
                 meterRegistry,
                 this::fail));

@@ -5,7 +5,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import coop.cirrane.consensus.ballotsigning.BallotRequest;
 import coop.cirrane.consensus.ballotsigning.BallotResult;
-import coop.cirrane.consensus.host.ClaimChunk;
 import coop.cirrane.consensus.host.Host;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.signing.SigningRequest;
@@ -13,7 +12,7 @@ import coop.cirrane.consensus.signing.SigningResult;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.node.disk.BlockLog;
-import coop.cirrane.node.disk.ClaimFiles;
+import coop.cirrane.node.disk.SignatureFiles;
 import coop.cirrane.node.runtime.ReplicaThread;
 import coop.cirrane.node.signer.JournaledSigners;
 import coop.cirrane.node.signer.SigningService;
@@ -40,9 +39,6 @@ import java.util.random.RandomGenerator;
 public final class NodeHost implements Host, AutoCloseable {
   public static final int CONSENSUS_CHANNEL = 0;
 
-  /** A collector writes up to 20,000 votes a second, each on its own. */
-  private static final int MAX_QUEUED_CLAIM_WRITE_COUNT = 1 << 19;
-
   private sealed interface SigningTask {}
 
   private record VoteTask(SigningRequest request, Consumer<SigningResult> onResult)
@@ -57,14 +53,13 @@ public final class NodeHost implements Host, AutoCloseable {
 
   private record PruneTask(EpochView floor) implements BlockLogTask {}
 
-  private interface ClaimTask {
-    void run() throws IOException;
-  }
+  @SuppressWarnings("ArrayRecordComponent") // It is only passed on, never compared.
+  private record SignatureTask(byte[] chunk, boolean startsGeneration) {}
 
   private final InstantSource clock;
   private final ReplicaThread replicaThread;
   private final PeerTransport transport;
-  private final ClaimFiles claimFiles;
+  private final SignatureFiles signatureFiles;
   private final Consumer<Throwable> onFailure;
   private final Map<Class<?>, Counter> sentCounters = new HashMap<>();
   private final Function<Class<?>, Counter> createSentCounter;
@@ -85,7 +80,7 @@ public final class NodeHost implements Host, AutoCloseable {
 
   private final BatchThread<SigningTask> signerThread;
   private final BatchThread<BlockLogTask> blockLogThread;
-  private final BatchThread<ClaimTask> claimLogThread;
+  private final BatchThread<SignatureTask> signatureLogThread;
   private final BatchThread<Runnable> ledgerSyncThread;
   private final List<SigningTask> unsubmittedSigningTasks = new ArrayList<>();
 
@@ -96,14 +91,14 @@ public final class NodeHost implements Host, AutoCloseable {
       PeerTransport transport,
       SigningService signer,
       BlockLog blockLog,
-      ClaimFiles claimFiles,
+      SignatureFiles signatureFiles,
       Runnable syncLedger,
       MeterRegistry registry,
       Consumer<Throwable> onFailure) {
     this.clock = clock;
     this.replicaThread = replicaThread;
     this.transport = transport;
-    this.claimFiles = claimFiles;
+    this.signatureFiles = signatureFiles;
     this.onFailure = onFailure;
     createSentCounter =
         type ->
@@ -113,16 +108,15 @@ public final class NodeHost implements Host, AutoCloseable {
                 .register(registry);
     signerThread = startThread("signer", registry, tasks -> signAll(signer, tasks));
     blockLogThread = startThread("block_log", registry, tasks -> updateBlockLog(blockLog, tasks));
-    claimLogThread =
+    signatureLogThread =
         startThread(
             "claim_log",
-            MAX_QUEUED_CLAIM_WRITE_COUNT,
             registry,
             tasks -> {
-              for (ClaimTask task : tasks) {
-                task.run();
+              for (SignatureTask task : tasks) {
+                signatureFiles.append(task.chunk, task.startsGeneration);
               }
-              claimFiles.sync();
+              signatureFiles.sync();
             });
     ledgerSyncThread =
         startThread(
@@ -276,23 +270,13 @@ public final class NodeHost implements Host, AutoCloseable {
   }
 
   @Override
-  public Iterable<byte[]> takeStoredClaims() {
-    return claimFiles.takeStoredChunks();
+  public Iterable<byte[]> takeStoredSignatures() {
+    return signatureFiles.takeStoredChunks();
   }
 
   @Override
-  public void appendClaims(ClaimChunk chunk) {
-    claimLogThread.submit(List.of(() -> claimFiles.append(chunk)));
-  }
-
-  @Override
-  public void replacePendingClaims(byte[] chunk, Runnable onDurable) {
-    claimLogThread.submit(
-        List.of(
-            () -> {
-              claimFiles.replacePending(chunk);
-              replicaThread.execute(onDurable);
-            }));
+  public void appendSignatures(byte[] chunk, boolean startsGeneration) {
+    signatureLogThread.submit(List.of(new SignatureTask(chunk, startsGeneration)));
   }
 
   @Override
@@ -308,7 +292,7 @@ public final class NodeHost implements Host, AutoCloseable {
 
     signerThread.close();
     blockLogThread.close();
-    claimLogThread.close();
+    signatureLogThread.close();
     ledgerSyncThread.close();
   }
 }

@@ -193,6 +193,6 @@ class OutboxTest extends ClusterTest {
                 !sender.equals(holder)
                     || !(message instanceof Message.InputSubmission
                         || message instanceof Message.InputEscalation
-                        || message instanceof Message.Claims));
+                        || message instanceof Message.ForwardedVotes));
   }
 }

@@ -158,16 +158,14 @@ public class PlantedFaultTest {
   }
 
   @Test
-  void oneQuotaThatRefusesNewClaimsIsCaught() {
-    patch("consensus.evidence.BallotClaims", "isCountable", returnConstant(false));
-    // A full budget then takes the branch that refuses a forged arrival.
-    patch("consensus.evidence.BallotClaims", "makeRoom", replaceResult("verify", false));
+  void oneQuotaThatRefusesNewRecordsIsCaught() {
+    patch("consensus.evidence.RecordHolder", "replaceRecords", replaceBody(CodeBuilder::return_));
     assertCaught("EVIDENCE_DELAY", BehaviorKind.FILLS_QUOTAS);
   }
 
   @Test
-  void losingClaimsInACrashIsCaught() {
-    patch("consensus.evidence.ClaimLog", "addStoredRecord", replaceBody(CodeBuilder::return_));
+  void losingSignaturesInACrashIsCaught() {
+    patch("consensus.evidence.OffenseDetector", "restoreEntry", replaceBody(CodeBuilder::return_));
     String violation =
         (String) classLoader.invokeStatic(PlantedFaultTest.class, "findHolderCrashViolation");
     assertTrue(violation.startsWith(Violation.Kind.EVIDENCE_DELAY.name()), violation);
@@ -192,9 +190,9 @@ public class PlantedFaultTest {
   }
 
   @Test
-  void comparingOnlyTheSetsOfBallotMessagesIsCaught() {
-    patch("consensus.evidence.ChainConflicts", "runChecks", replaceBody(CodeBuilder::return_));
-    patch("consensus.evidence.ClaimExchange", "onSets", replaceBody(CodeBuilder::return_));
+  void countingAContradictionWithoutAnEntryIsCaught() {
+    patch("ledger.engine.EvidenceLog", "addContradiction", replaceBody(CodeBuilder::return_));
+    patch("consensus.evidence.RecordHolder", "addRecord", replaceBody(CodeBuilder::return_));
     assertCaught("UNPROVED_CONFLICT", BehaviorKind.COVERT_CONFLICTING_BALLOTS);
   }
 

@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.BlockProposal;
-import coop.cirrane.consensus.protocol.Message.Claims;
+import coop.cirrane.consensus.protocol.Message.ForwardedVotes;
 import coop.cirrane.consensus.protocol.Message.RecoveryReply;
 import coop.cirrane.consensus.protocol.Message.Vote;
 import coop.cirrane.consensus.protocol.Schedule;
@@ -376,7 +376,7 @@ class RecoveryTest extends ClusterTest {
                 holder.execute(replica -> replica.onMessage(sender.getId(), message));
               }
               return !(message instanceof Message.Records
-                  || message instanceof Claims
+                  || message instanceof ForwardedVotes
                   || (message instanceof RecoveryReply
                       && sender.equals(holder)
                       && cluster.getWallTimeMs() < replyMs));

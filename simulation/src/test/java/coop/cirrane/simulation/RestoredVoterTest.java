@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
@@ -16,12 +17,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A started node makes a choice on a proposal that was open before its start. */
-class RestoredVoterTest extends ClusterTest {
+class RestoredVoterTest extends OffenseTest {
   private Choice choice = Choice.BLANK;
   private int voterIndex = -1;
 
   @Test
-  void knownIssueARestoredNodeIsAccusedIfOnlyASilentPeerHoldsItsBallot() {
+  void aRestoredNodeIsNotAccusedIfOnlyASilentPeerHoldsItsBallot() {
     start(
         createOptions(1, 5)
             .setVotePattern((index, _) -> index == voterIndex ? choice : Choice.BLANK));
@@ -42,10 +43,8 @@ class RestoredVoterTest extends ClusterTest {
     leader.start();
     advanceSeconds(20);
 
-    assertEquals(
-        List.of(voter.getId()),
-        cluster.getInvariants().getOffenses().stream().map(Entry.Offense::nodeId).toList(),
-        "once this bug is fixed, expect no offense");
+    assertEquals(List.of(), listOffenseKinds());
+    assertEquals(List.of(Entry.Conflict.Cause.FENCE), listConflictCauses());
   }
 
   /** To the node, this restart looks like the rollback above. */
@@ -94,10 +93,11 @@ class RestoredVoterTest extends ClusterTest {
   }
 
   @Test
-  void aResumedNodeCommitsARejoinBeforeItsNewChoice() {
+  void aResumedNodeCommitsAFenceBeforeItsNewChoice() {
     start(createOptions(1, 4).setVotePattern((_, _) -> choice));
     SignedProposal proposal = submitProposal();
     advanceSeconds(3);
+    long crashHeight = getCommittedHeight();
     cluster.getNodes().forEach(SimulatedNode::crash);
     choice = Choice.YES;
     cluster.getNodes().forEach(SimulatedNode::start);
@@ -105,11 +105,10 @@ class RestoredVoterTest extends ClusterTest {
 
     List<Block> blocksBeforeBallots =
         cluster.getInvariants().getBlocks().stream()
-            .takeWhile(
-                block ->
-                    block.getBody().ballotSets().isEmpty() && block.getBody().ballots().isEmpty())
+            .skip(crashHeight)
+            .takeWhile(block -> block.listRecords().isEmpty())
             .toList();
     assertTrue(
-        blocksBeforeBallots.stream().anyMatch(block -> !block.getBody().rejoins().isEmpty()));
+        blocksBeforeBallots.stream().anyMatch(block -> block.hasPart(BodyPart.Fences.class)));
   }
 }

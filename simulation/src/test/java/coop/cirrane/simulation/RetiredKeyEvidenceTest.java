@@ -1,34 +1,47 @@
 package coop.cirrane.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import coop.cirrane.core.ballot.BallotLeaf;
-import coop.cirrane.core.ballot.BallotSet;
-import coop.cirrane.core.ballot.SparseChoices;
+import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
-import coop.cirrane.core.epoch.EpochId;
+import coop.cirrane.core.epoch.Attestation;
+import coop.cirrane.core.epoch.NodeSet;
+import coop.cirrane.core.evidence.EpochRecord;
 import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.evidence.OffenseKind;
 import coop.cirrane.core.evidence.SignedClaim;
-import coop.cirrane.ledger.TestNetwork;
+import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.SimulatedKeys;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.util.List;
 import java.util.Optional;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-class RetiredKeyEvidenceTest extends ClusterTest {
+class RetiredKeyEvidenceTest extends OffenseTest {
   private static final int NODE_INDEX = 6;
 
-  @Test
-  @Tag("known-issue")
-  void knownIssueALeakedRetiredKeyGetsItsNodeAccused() {
+  @ParameterizedTest(name = "{0}")
+  @EnumSource(names = {"DOUBLE_NOTARIZE", "CONFLICTING_BALLOTS"})
+  void aLeakedRetiredKeyYieldsOnlyAConflict(OffenseKind kind) {
     start(createOptions(1, 7));
-    EpochId retiredEpochId = getEpoch().id();
+    Digest openingHash = passProposal();
+    Evidence forged =
+        kind == OffenseKind.DOUBLE_NOTARIZE
+            ? Evidence.create(0, signVote(), signVote())
+            : new Evidence.OfRecords(
+                1,
+                NODE_INDEX,
+                0,
+                new EpochRecord(0, signRecord(NODE_INDEX, openingHash, "y").record()),
+                new EpochRecord(0, signRecord(NODE_INDEX, openingHash, "n").record()),
+                Optional.empty());
     SimulatedNode retired = cluster.getNode(NODE_INDEX);
     SimulatedNode successor =
         cluster.addNode(
@@ -37,30 +50,26 @@ class RetiredKeyEvidenceTest extends ClusterTest {
             Behavior.HONEST);
     assertOutcome(Outcome.PASSED, client.submitNode(successor, 10, LIFETIME));
     runUntilEpoch(1);
+    advanceSeconds(1);
     retired.crash();
-    Evidence forged =
-        Evidence.create(
-            0, signClaim(retired, retiredEpochId, "y"), signClaim(retired, retiredEpochId, "n"));
 
     cluster
         .getNode(0)
         .execute(replica -> assertEquals(Optional.empty(), replica.submitEvidence(forged)));
+    advanceSeconds(10);
 
-    String message =
-        assertThrows(
-                AssertionError.class,
-                () -> advanceSeconds(10),
-                "once this bug is fixed, expect no offense")
-            .getMessage();
-    assertTrue(
-        message.startsWith("FALSE_ACCUSATION") && message.contains(retired.getId()), message);
+    assertEquals(List.of(), listOffenseKinds());
+    assertEquals(List.of(Entry.Conflict.Cause.RETIRED_KEY), listConflictCauses());
   }
 
-  private static SignedClaim signClaim(SimulatedNode signer, EpochId epochId, String choices) {
-    List<BallotLeaf> leaves =
-        List.of(new BallotLeaf(Digest.ZERO, SparseChoices.of(TestNetwork.parseChoices(choices))));
-    byte[] signedBytes = BallotSet.toSignedBytes(epochId, leaves);
-    return SignedClaim.OfLeaf.fromSet(
-        new BallotSet(NODE_INDEX, leaves, signer.getKeys().ed25519().sign(signedBytes)), 0);
+  private SignedClaim signVote() {
+    Adversary adversary = new Adversary(cluster.getNode(NODE_INDEX).getProcess());
+    Message.Vote vote =
+        adversary.signVote(new Statement(VoteKind.NOTARIZE, 1, adversary.drawDigest()));
+    return new SignedClaim.OfVote(
+        vote.statement(),
+        new Attestation.Aggregate(
+            NodeSet.of(7, IntStream.of(NODE_INDEX)),
+            adversary.aggregate(List.of(vote.signature()))));
   }
 }

@@ -1,6 +1,6 @@
 package coop.cirrane.consensus.dissemination;
 
-import coop.cirrane.consensus.evidence.EquivocationDetector;
+import coop.cirrane.consensus.evidence.OffenseDetector;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.protocol.BlockOutline;
 import coop.cirrane.consensus.protocol.BlockPart;
@@ -63,7 +63,7 @@ public final class PartReceiver {
   private final CertificateStore certificates;
   private final BlockTree tree;
   private final Relay relay;
-  private final EquivocationDetector detector;
+  private final OffenseDetector detector;
   private final BiConsumer<Integer, SignedBlock> onAssembled;
 
   private final PartStore store;
@@ -77,7 +77,7 @@ public final class PartReceiver {
       CertificateStore certificates,
       BlockTree tree,
       Relay relay,
-      EquivocationDetector detector,
+      OffenseDetector detector,
       BiConsumer<Integer, SignedBlock> onAssembled) {
     this.context = context;
     this.certificates = certificates;
@@ -202,7 +202,7 @@ public final class PartReceiver {
         || !claim.verify(context.replica.scheme(), context.epoch)) {
       return null;
     }
-    detector.addVote(leaderIndex, claim);
+    detector.addProposal(leaderIndex, claim);
     return outline;
   }
 

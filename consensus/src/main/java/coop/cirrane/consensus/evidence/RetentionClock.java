@@ -1,26 +1,31 @@
 package coop.cirrane.consensus.evidence;
 
-import coop.cirrane.consensus.host.Tuning;
-
 /**
- * Measures how long a node has held a claim that may become evidence. It stands still while the
- * node is paused, recovers without commits or lacks a quorum, because the claim may then be unable
- * to leave.
+ * Measures how long a node has held a signature. It stops while the node is paused, recovers
+ * without commits or lacks a quorum, because the node may then be unable to forward it.
  */
-public final class RetentionClock {
+final class RetentionClock {
+  /** How long a node forwards a signature: three times. docs/auditors/promises.md states it. */
+  static final long RETENTION_MS = 30_000;
+
+  /** A block or a certificate usually covers a signature sooner. */
+  static final long FORWARD_DELAY_MS = 3_000;
+
+  /** How often a holder repeats a forward, whose first receivers may have been faulty. */
+  static final long FORWARD_INTERVAL_MS = 10_000;
 
   private long timeMs;
 
-  public void addElapsedTime(long elapsedMs) {
+  void addElapsedTime(long elapsedMs) {
     timeMs += elapsedMs;
   }
 
-  public long getTimeMs() {
+  long getTimeMs() {
     return timeMs;
   }
 
   /** {@code startMs} is an earlier result of {@link #getTimeMs}. */
-  public boolean hasExpired(long startMs) {
-    return timeMs - startMs > Tuning.CLAIM_RETENTION_MS;
+  boolean hasExpired(long startMs) {
+    return timeMs - startMs > RETENTION_MS;
   }
 }

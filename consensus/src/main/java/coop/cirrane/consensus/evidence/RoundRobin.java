@@ -5,7 +5,7 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 
-/** Orders the claims of several signers so that none delays another's. */
+/** Orders the items of several nodes so that none delays another's. */
 final class RoundRobin {
   private RoundRobin() {}
 

@@ -1,6 +1,5 @@
 package coop.cirrane.consensus.evidence;
 
-import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.evidence.SignedClaim.OfVote;
 import coop.cirrane.core.vote.Statement;
@@ -9,7 +8,6 @@ import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.crypto.Ed25519Signature;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -23,30 +21,19 @@ final class SignerVotes {
   /** A slot holds the length of a signature, which identifies its type, and then its bytes. */
   private static final int SLOT_BYTES = 1 + BlsSignature.UNCOMPRESSED_LENGTH;
 
-  private static final int OVERHEAD_BYTES = 192;
-
-  private final EpochContext context;
+  private final EpochVerifier verifier;
   private final int signerIndex;
   private final List<Statement> statements = new ArrayList<>();
   private byte[] slots = new byte[SLOT_BYTES];
 
-  SignerVotes(EpochContext context, int signerIndex) {
-    this.context = context;
+  SignerVotes(EpochVerifier verifier, int signerIndex) {
+    this.verifier = verifier;
     this.signerIndex = signerIndex;
   }
 
   Optional<OfVote> findVote(Statement statement) {
     int index = statements.indexOf(statement);
     return index < 0 ? Optional.empty() : Optional.of(getVote(index));
-  }
-
-  /** Returns the heap use, without the statements. */
-  int getByteCount() {
-    return OVERHEAD_BYTES + slots.length + Integer.BYTES * statements.size();
-  }
-
-  int countVotes() {
-    return statements.size();
   }
 
   Stream<Statement> streamStatements() {
@@ -57,13 +44,13 @@ final class SignerVotes {
     return IntStream.range(0, statements.size()).mapToObj(this::getVote);
   }
 
-  /** Returns how many votes of the kind and view of {@code statement} are held. */
-  int countRivals(Statement statement) {
-    int count = 0;
+  boolean hasVote(VoteKind kind, long view) {
     for (Statement held : statements) {
-      count += held.view() == statement.view() && held.kind() == statement.kind() ? 1 : 0;
+      if (held.view() == view && held.kind() == kind) {
+        return true;
+      }
     }
-    return count;
+    return false;
   }
 
   /** Adds or replaces a vote. Requires that {@code attestation} has this signer and no other. */
@@ -86,7 +73,8 @@ final class SignerVotes {
     System.arraycopy(signature, 0, slots, offset + 1, signature.length);
   }
 
-  void removeVote(Statement statement) {
+  /** Returns whether the vote was held. */
+  boolean removeVote(Statement statement) {
     int index = statements.indexOf(statement);
     if (index >= 0) {
       statements.remove(index);
@@ -97,6 +85,7 @@ final class SignerVotes {
           index * SLOT_BYTES,
           (statements.size() - index) * SLOT_BYTES);
     }
+    return index >= 0;
   }
 
   void addConflictingVotes(Statement statement, List<OfVote> votes) {
@@ -107,21 +96,14 @@ final class SignerVotes {
     }
   }
 
-  /** Returns the vote of {@code kind} with the highest view. */
-  Optional<OfVote> findHighestVote(VoteKind kind) {
-    return statements.stream()
-        .filter(statement -> statement.kind() == kind)
-        .max(Comparator.comparingLong(Statement::view))
-        .flatMap(this::findVote);
-  }
-
   private OfVote getVote(int index) {
     int offset = index * SLOT_BYTES;
     byte[] signature = Arrays.copyOfRange(slots, offset + 1, offset + 1 + slots[offset]);
-    return new OfVote(
-        statements.get(index),
-        signature.length == Ed25519Signature.LENGTH
-            ? new Attestation.Single(signerIndex, Ed25519Signature.fromBytes(signature))
-            : context.toAttestation(signerIndex, BlsSignature.fromBytes(signature)));
+    return signature.length == Ed25519Signature.LENGTH
+        ? new OfVote(
+            statements.get(index),
+            new Attestation.Single(signerIndex, Ed25519Signature.fromBytes(signature)))
+        : verifier.createVote(
+            signerIndex, statements.get(index), BlsSignature.fromBytes(signature));
   }
 }

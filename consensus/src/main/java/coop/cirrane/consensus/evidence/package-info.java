@@ -1,2 +1,2 @@
-/** Detection of conflicting signed statements, and their conversion to evidence. */
+/** Holds the signatures that no block records, and turns conflicting ones into evidence. */
 package coop.cirrane.consensus.evidence;

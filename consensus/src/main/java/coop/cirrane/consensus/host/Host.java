@@ -58,14 +58,14 @@ public interface Host {
   /** Allows the deletion of the blocks before {@code floor} that {@link #storeBlock} wrote. */
   void pruneBlocks(EpochView floor);
 
-  /** Returns the chunks of earlier processes: both generations, then the pending claims. */
-  Iterable<byte[]> takeStoredClaims();
+  /** Returns the chunks that earlier processes appended to the last two generations, in order. */
+  Iterable<byte[]> takeStoredSignatures();
 
-  /** Appends to the claim files, and syncs them as soon as the disk allows. */
-  void appendClaims(ClaimChunk chunk);
-
-  /** Replaces all pending chunks with one, atomically, after all earlier appends are durable. */
-  void replacePendingClaims(byte[] chunk, Runnable onDurable);
+  /**
+   * Appends to the log of held signatures, and syncs it as soon as the disk allows. With {@code
+   * startsGeneration}, the host first drops the older of its two generations.
+   */
+  void appendSignatures(byte[] chunk, boolean startsGeneration);
 
   /** Makes all earlier ledger commits durable. */
   void syncLedger(Runnable onDurable);

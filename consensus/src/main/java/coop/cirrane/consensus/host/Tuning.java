@@ -190,23 +190,7 @@ public final class Tuning {
    */
   public static final long MAX_COMPARISON_PAUSE_MS = 1_000;
 
-  // Evidence. docs/auditors/promises.md states the retention.
-
-  /** How long a node forwards a signed claim. Smaller size limits apply afterwards. */
-  public static final long CLAIM_RETENTION_MS = 30_000;
-
-  /**
-   * A ballot that is unrecorded after this time is forwarded. A block usually records it sooner.
-   */
-  public static final long CLAIM_FORWARD_DELAY_MS = 3_000;
-
-  /** How often a holder repeats a forwarded claim, whose first receivers may have been faulty. */
-  public static final long CLAIM_FORWARD_INTERVAL_MS = 10_000;
-
   static {
-    checkState(
-        CLAIM_FORWARD_DELAY_MS + 2 * CLAIM_FORWARD_INTERVAL_MS < CLAIM_RETENTION_MS,
-        "a claim must be forwarded three times before it expires");
     checkState(
         MAX_BLOCK_RETRY_MS * 4 < MAX_TIMEOUT_MS, "the longest timeout must allow several requests");
     checkState(SYNC_EPOCH_HINT_DELAY_MS > TICK_INTERVAL_MS, "ticks start the catch-up");

@@ -130,7 +130,8 @@ public final class Outbox {
     }
   }
 
-  private boolean isNewEvidence(Evidence item) {
+  /** Returns whether neither the ledger nor this outbox has its entries. */
+  public boolean isNewEvidence(Evidence item) {
     return replica.getFinalizedState().isNewEvidence(item)
         && !evidence.containsKey(createKey(item));
   }

@@ -1,7 +1,7 @@
 package coop.cirrane.consensus.ordering;
 
 import coop.cirrane.consensus.dissemination.Relay;
-import coop.cirrane.consensus.evidence.EquivocationDetector;
+import coop.cirrane.consensus.evidence.OffenseDetector;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.Message;
@@ -28,7 +28,7 @@ public final class BlockReceiver {
   private final BlockFetcher fetcher;
   private final BlockBudget budget;
   private final Relay relay;
-  private final EquivocationDetector detector;
+  private final OffenseDetector detector;
 
   public BlockReceiver(
       EpochContext context,
@@ -37,7 +37,7 @@ public final class BlockReceiver {
       Pacemaker pacemaker,
       BlockFetcher fetcher,
       Relay relay,
-      EquivocationDetector detector) {
+      OffenseDetector detector) {
     this.context = context;
     this.certificates = certificates;
     this.tree = tree;
@@ -67,7 +67,7 @@ public final class BlockReceiver {
       return;
     }
     if (window <= certificates.getCurrentWindow() + 1) {
-      detector.addVote(header.leaderIndex(), signed.toClaim());
+      detector.addProposal(header.leaderIndex(), signed.toClaim());
     }
     if (isAdmissible(signed.block())) {
       relay.onNewBlock(senderIndex, proposal, fetcher.isRequested(signed.block().hash()));

@@ -1,6 +1,5 @@
 package coop.cirrane.consensus.protocol;
 
-import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
@@ -27,9 +26,6 @@ public sealed interface Message extends Encodable {
 
   int MAX_CERTIFICATE_COUNT = 64;
   int MAX_CLAIM_COUNT = 64;
-
-  /** More than an honest node has in flight. */
-  int MAX_SET_CLAIM_COUNT = 256;
 
   long epoch();
 
@@ -72,7 +68,8 @@ public sealed interface Message extends Encodable {
               readCertificates(reader),
               readClaims(reader));
       case 15 ->
-          new Claims(epoch, readClaims(reader), BallotSet.readAll(reader, MAX_SET_CLAIM_COUNT));
+          new ForwardedVotes(
+              epoch, reader.readList(ForwardedVotes.MAX_VOTE_COUNT, SignedClaim.OfVote::read));
       case 17 ->
           new HeadAnnouncement(
               epoch,
@@ -407,16 +404,16 @@ public sealed interface Message extends Encodable {
     }
   }
 
-  /** Signed claims that disagree with the chain, passed on so that they meet conflicting ones. */
-  record Claims(long epoch, List<SignedClaim> claims, List<BallotSet> sets) implements Message {
-    public Claims(long epoch, List<SignedClaim> claims) {
-      this(epoch, claims, List.of());
-    }
+  /**
+   * Single votes that disagree with the chain, passed on so that they meet conflicting ones. {@code
+   * epoch} is that of the votes.
+   */
+  record ForwardedVotes(long epoch, List<SignedClaim.OfVote> votes) implements Message {
+    public static final int MAX_VOTE_COUNT = 64;
 
     @Override
     public void write(ByteWriter writer) {
-      writer.writeByte(15).writeLong(epoch).writeList(claims);
-      BallotSet.writeAll(writer, sets);
+      writer.writeByte(15).writeLong(epoch).writeList(votes);
     }
   }
 }

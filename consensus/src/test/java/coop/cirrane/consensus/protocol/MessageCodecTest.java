@@ -11,7 +11,6 @@ import coop.cirrane.consensus.protocol.Message.CertificateRequest;
 import coop.cirrane.consensus.protocol.Message.Certificates;
 import coop.cirrane.consensus.protocol.Message.ChainRequest;
 import coop.cirrane.consensus.protocol.Message.ChainResponse;
-import coop.cirrane.consensus.protocol.Message.Claims;
 import coop.cirrane.consensus.protocol.Message.RecoveryQuery;
 import coop.cirrane.consensus.protocol.Message.RecoveryReply;
 import coop.cirrane.consensus.protocol.Message.RelayAck;
@@ -22,7 +21,6 @@ import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.signing.SigningRequest.MarkStale;
 import coop.cirrane.consensus.signing.SigningRequest.RaiseFloor;
 import coop.cirrane.consensus.signing.SigningRequest.SignVote;
-import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.CodecAssertions;
 import coop.cirrane.core.codec.DecodingException;
@@ -126,7 +124,7 @@ class MessageCodecTest {
     BlsSignature signature =
         BlsSignature.fromBytes(values.nextBytes(BlsSignature.UNCOMPRESSED_LENGTH));
     List<Certificate> certificates = createCertificates(values);
-    List<BallotSet> sets = values.nextList(0, 3, values::nextBallotSet);
+
     List<SignedClaim> claims = values.nextList(0, 2, () -> values.nextEvidence().first());
     RandomRanges ranges = new RandomRanges(values.random());
     RangeRecord record =
@@ -179,7 +177,12 @@ class MessageCodecTest {
         new BarrierReply(epoch, number, certificates.stream().findFirst()),
         new RecoveryQuery(epoch, number, isPresent),
         new RecoveryReply(epoch, number, isPresent, number, certificates, claims),
-        new Claims(epoch, claims, sets));
+        new Message.ForwardedVotes(
+            epoch,
+            claims.stream()
+                .filter(SignedClaim.OfVote.class::isInstance)
+                .map(SignedClaim.OfVote.class::cast)
+                .toList()));
   }
 
   private static List<Certificate> createCertificates(RandomValues values) {

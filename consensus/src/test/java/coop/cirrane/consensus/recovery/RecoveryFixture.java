@@ -7,7 +7,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.consensus.ballotsigning.BallotRequest;
 import coop.cirrane.consensus.ballotsigning.BallotResult;
 import coop.cirrane.consensus.casting.OwnFence;
-import coop.cirrane.consensus.host.ClaimChunk;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.Host;
 import coop.cirrane.consensus.host.NodeIdentity;
@@ -394,17 +393,12 @@ final class RecoveryFixture implements Host, ReplicaListener, SigningJournal {
   }
 
   @Override
-  public List<byte[]> takeStoredClaims() {
+  public List<byte[]> takeStoredSignatures() {
     throw new UnsupportedOperationException();
   }
 
   @Override
-  public void replacePendingClaims(byte[] chunk, Runnable onDurable) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public void appendClaims(ClaimChunk chunk) {
+  public void appendSignatures(byte[] chunk, boolean startsGeneration) {
     throw new UnsupportedOperationException();
   }
 

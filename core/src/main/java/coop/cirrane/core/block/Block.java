@@ -9,6 +9,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Domain;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.range.RangeRecord;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.List;
@@ -182,6 +183,16 @@ public final class Block implements Encodable {
       }
     }
     return proposals;
+  }
+
+  public List<RangeRecord> listRecords() {
+    List<RangeRecord> records = new ArrayList<>();
+    for (BodyPart part : hasParts() ? getParts() : List.<BodyPart>of()) {
+      if (part instanceof BodyPart.Records(List<RangeRecord> inputs)) {
+        records.addAll(inputs);
+      }
+    }
+    return records;
   }
 
   /** Returns whether the body has a part of the given kind. */

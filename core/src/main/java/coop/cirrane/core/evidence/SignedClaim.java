@@ -43,6 +43,13 @@ public sealed interface SignedClaim extends Encodable {
 
   /** A signed consensus statement. */
   record OfVote(Statement statement, Attestation attestation) implements SignedClaim {
+    public static OfVote read(ByteReader reader) {
+      if (SignedClaim.read(reader) instanceof OfVote vote) {
+        return vote;
+      }
+      throw new IllegalArgumentException("expected a consensus vote, got ballots");
+    }
+
     public static OfVote fromCertificate(Certificate certificate) {
       return new OfVote(
           certificate.statement(),

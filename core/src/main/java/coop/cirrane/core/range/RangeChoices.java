@@ -143,6 +143,21 @@ public final class RangeChoices implements Encodable {
     return ChoiceWords.getLastNumber(getWordIndex(last), markBallots(words[last]));
   }
 
+  /** Returns the lowest number with a ballot from {@code fromNumber} on, or -1. */
+  public long findNextNumber(long fromNumber) {
+    long fromWordIndex = ChoiceWords.getWordIndex(fromNumber);
+    for (int index = findListIndex(fromWordIndex); index < words.length; index++) {
+      long marks = markBallots(words[index]);
+      if (getWordIndex(index) == fromWordIndex) {
+        marks &= -ChoiceWords.getMark(fromNumber);
+      }
+      if (marks != 0) {
+        return ChoiceWords.getFirstNumber(getWordIndex(index), marks);
+      }
+    }
+    return -1;
+  }
+
   public int countBallots() {
     int count = 0;
     for (long word : words) {

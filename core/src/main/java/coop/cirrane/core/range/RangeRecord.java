@@ -41,6 +41,11 @@ public record RangeRecord(Anchor anchor, RangeChoices choices, VoterAttestation 
     return Digest.hash(toSignedBytes(ledgerId, anchor, choices));
   }
 
+  /** Returns whether both sign the same bytes, whoever their signers are. */
+  public boolean hasMessageOf(RangeRecord other) {
+    return anchor.equals(other.anchor) && choices.equals(other.choices);
+  }
+
   /** Returns whether the signature is valid under the keys of {@code epoch}. */
   public boolean verify(SignatureScheme scheme, Epoch epoch) {
     return verifyAll(scheme, epoch, List.of(this));

@@ -6,7 +6,6 @@ import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.consensus.ballotsigning.BallotRequest;
 import coop.cirrane.consensus.ballotsigning.BallotResult;
-import coop.cirrane.consensus.host.ClaimChunk;
 import coop.cirrane.consensus.host.Host;
 import coop.cirrane.consensus.host.NodeIdentity;
 import coop.cirrane.consensus.host.ReplicaListener;
@@ -35,8 +34,8 @@ import coop.cirrane.node.config.NodeConfig;
 import coop.cirrane.node.config.SigningKeys;
 import coop.cirrane.node.config.TlsKey;
 import coop.cirrane.node.disk.BlockLog;
-import coop.cirrane.node.disk.ClaimFiles;
 import coop.cirrane.node.disk.DataDirectory;
+import coop.cirrane.node.disk.SignatureFiles;
 import coop.cirrane.node.health.PeerHealth;
 import coop.cirrane.node.runtime.ReplicaThread;
 import coop.cirrane.node.signer.LocalSigner;
@@ -113,7 +112,7 @@ public final class ByzantineNode implements NodeProcess, Host, ReplicaListener {
             transport,
             signer,
             blockLog,
-            new ClaimFiles(directory.getClaimDirectory()),
+            new SignatureFiles(directory.getClaimDirectory()),
             storage::sync,
             new SimpleMeterRegistry(),
             failure::complete);
@@ -270,18 +269,13 @@ public final class ByzantineNode implements NodeProcess, Host, ReplicaListener {
   }
 
   @Override
-  public Iterable<byte[]> takeStoredClaims() {
-    return host.takeStoredClaims();
+  public Iterable<byte[]> takeStoredSignatures() {
+    return host.takeStoredSignatures();
   }
 
   @Override
-  public void appendClaims(ClaimChunk chunk) {
-    host.appendClaims(chunk);
-  }
-
-  @Override
-  public void replacePendingClaims(byte[] chunk, Runnable onDurable) {
-    host.replacePendingClaims(chunk, onDurable);
+  public void appendSignatures(byte[] chunk, boolean startsGeneration) {
+    host.appendSignatures(chunk, startsGeneration);
   }
 
   @Override

@@ -248,7 +248,7 @@ public final class DoubleSigner implements AutoCloseable {
         new Attestation.Single(
             epoch.snapshot().indexOf(nodeId),
             keys.toEd25519Key().sign(statement.toSignedBytes(epoch.id())));
-    return new Message.Claims(
+    return new Message.ForwardedVotes(
         epoch.number(), List.of(new SignedClaim.OfVote(statement, attestation)));
   }
 

@@ -197,6 +197,7 @@ final class BlockEffects {
         Collections.unmodifiableList(decider.decisions),
         evidenceLog.getEvidence(),
         pages.listVotedPages(),
+        counter.getSkippingRecords(),
         counter.getBallotCount(),
         counter.getLoad(),
         Collections.unmodifiableList(entries.nodes),

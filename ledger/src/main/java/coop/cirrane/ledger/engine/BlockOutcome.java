@@ -7,6 +7,7 @@ import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.SnapshotChange;
 import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.ledger.DecidedProposal;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.page.PageLayout;
@@ -20,6 +21,7 @@ import java.util.List;
  * @param decisions the decisions among {@code entries}, in order
  * @param evidence the evidence that the offenses and conflicts among {@code entries} name
  * @param votedPages the pages on which the block records a ballot, by number
+ * @param skippingRecords those of its records that may have a ballot past its deadline
  * @param ballotCount the ballots that it records
  * @param load that of the pages of its inputs: about the memory that it holds until it is final
  * @param headerLogNodes the subtrees of the header log that it completes, in post-order
@@ -32,6 +34,7 @@ public record BlockOutcome(
     List<DecidedProposal> decisions,
     List<Evidence> evidence,
     List<PageLayout> votedPages,
+    List<RangeRecord> skippingRecords,
     long ballotCount,
     long load,
     List<MerkleNode> merkleNodes,
@@ -53,6 +56,7 @@ public record BlockOutcome(
         decisions,
         evidence,
         votedPages,
+        skippingRecords,
         ballotCount,
         load,
         merkleNodes,

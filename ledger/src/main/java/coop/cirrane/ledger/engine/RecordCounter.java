@@ -11,8 +11,11 @@ import coop.cirrane.ledger.page.PageEdits;
 import coop.cirrane.ledger.state.Overlay;
 import coop.cirrane.ledger.state.ProposalRules;
 import coop.cirrane.ledger.tally.SignerBudgets;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -28,6 +31,7 @@ final class RecordCounter {
   private final RecordBudget lateBudget = new RecordBudget(RecordBudget.LATE_LIMITS);
   private final Map<TokenBucket, SignerBudgets> tokens = new EnumMap<>(TokenBucket.class);
   private final Set<TokenBucket> chargedBuckets = EnumSet.noneOf(TokenBucket.class);
+  private final List<RangeRecord> skippingRecords = new ArrayList<>();
   private int withdrawalCount;
   private long ballotCount;
 
@@ -120,6 +124,9 @@ final class RecordCounter {
 
   private void countBallots(ResolvedRecord resolved) {
     resolved.chargePages();
+    if (resolved.maySkipBallots(timestampMs)) {
+      skippingRecords.add(resolved.record);
+    }
     for (int nodeIndex : resolved.nodeIndexes) {
       if (parent.voters().getVoter(nodeIndex).keyHeight() > 0) {
         long number = resolved.findRetiredConflict(nodeIndex);
@@ -159,6 +166,10 @@ final class RecordCounter {
   void writeRows(Overlay overlay) {
     chargedBuckets.forEach(
         bucket -> overlay.updateRow(bucket.createKey(), getTokens(bucket).encodeRow()));
+  }
+
+  List<RangeRecord> getSkippingRecords() {
+    return Collections.unmodifiableList(skippingRecords);
   }
 
   long getBallotCount() {

@@ -29,6 +29,7 @@ final class ResolvedRecord {
   final int[] nodeIndexes;
   private final RangeChoices choices;
   private final List<Slice> slices = new ArrayList<>();
+  private boolean hasNumberWithoutPage;
   private long load;
   private long coldLoad;
   private long unchargedLoad;
@@ -85,6 +86,7 @@ final class ResolvedRecord {
     int fromIndex = 0;
     for (long number = choices.firstNumber(); number >= 0 && refusal == null; ) {
       PageEditor page = pages.findPage(number);
+      hasNumberWithoutPage |= page == null || page.layout().firstNumber() > number;
       if (page == null) {
         return;
       }
@@ -216,6 +218,15 @@ final class ResolvedRecord {
       }
     }
     return -1;
+  }
+
+  /** Returns false only if a block with {@code timestampMs} skips none of the ballots. */
+  boolean maySkipBallots(long timestampMs) {
+    boolean maySkip = hasNumberWithoutPage;
+    for (Slice slice : slices) {
+      maySkip |= slice.page.layout().hasPassedDeadline(timestampMs);
+    }
+    return maySkip;
   }
 
   void chargePages() {

@@ -15,7 +15,6 @@ import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.crypto.SignatureScheme;
-import coop.cirrane.ledger.BallotChecks;
 import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.InvalidBlockException;
@@ -23,11 +22,13 @@ import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.PackedBatch;
+import coop.cirrane.ledger.PageHistory;
 import coop.cirrane.ledger.SignerBallots;
 import coop.cirrane.ledger.UnrecordedChoices;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.engine.LedgerEngine;
 import coop.cirrane.ledger.offense.ChoiceConflictFinder;
+import coop.cirrane.ledger.offense.VoteArchive;
 import coop.cirrane.ledger.state.StateContext;
 import coop.cirrane.ledger.state.Tip;
 import coop.cirrane.ledger.table.StateKeys;
@@ -226,11 +227,6 @@ public final class StateMachine implements Ledger {
   }
 
   @Override
-  public Optional<BallotChecks> findBallotChecks(BallotChecks.Kind kind, long fromHeight) {
-    return context.store.findBallotChecks(kind, fromHeight);
-  }
-
-  @Override
   public SignerBallots.Page readBallots(
       long epochNumber, SignerBallots selection, long fromHeight) {
     return new SignerBallotReader(context.store, selection).readPage(epochNumber, fromHeight);
@@ -266,5 +262,15 @@ public final class StateMachine implements Ledger {
   public void markChecked(long height) {
     context.store.writeState(
         List.of(context.table.createDelete(StateKeys.forUncheckedBlock(height))));
+  }
+
+  @Override
+  public PageHistory getPageHistory(long number) {
+    return context.store.getPageHistory(number);
+  }
+
+  @Override
+  public VoteArchive getVoteArchive() {
+    return new VoteArchive(context.store);
   }
 }

@@ -96,6 +96,11 @@ public final class PageLayout implements Encodable {
         : Arrays.stream(deadlinesMs).filter(each -> each >= timeMs).min().orElse(Long.MAX_VALUE);
   }
 
+  /** Returns whether a deadline is before {@code timeMs}. */
+  public boolean hasPassedDeadline(long timeMs) {
+    return firstDeadlineMs < timeMs;
+  }
+
   long computeLastDeadlineMs() {
     return Longs.max(deadlinesMs);
   }

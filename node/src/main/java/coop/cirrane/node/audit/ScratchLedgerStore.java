@@ -10,7 +10,6 @@ import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.ledger.AddedBallots;
-import coop.cirrane.ledger.BallotChecks;
 import coop.cirrane.ledger.CheckpointBase;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerStore;
@@ -126,11 +125,6 @@ final class ScratchLedgerStore implements LedgerStore, Closeable {
   /** An audit keeps no history. */
   @Override
   public void scanBallotBlocks(AddedBallots filter, long fromHeight, Predicate<Block> visitor) {}
-
-  @Override
-  public Optional<BallotChecks> findBallotChecks(BallotChecks.Kind kind, long fromHeight) {
-    return Optional.empty();
-  }
 
   @Override
   public Optional<Head> findLatestHead() {

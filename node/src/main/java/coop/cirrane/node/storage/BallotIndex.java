@@ -11,7 +11,6 @@ import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.ledger.AddedBallots;
-import coop.cirrane.ledger.BallotChecks;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.table.StateChange;
@@ -82,22 +81,10 @@ final class BallotIndex {
       valuesByKey.put(IndexKeys.forCrowdedBlock(height), sharedRow.toBytes());
     }
     listUnfilteredKeys(block).forEach(key -> valuesByKey.put(key, IndexKeys.EMPTY_VALUE));
-    for (BallotChecks checks : BallotChecks.listForBlock(executed)) {
-      valuesByKey.put(IndexKeys.forBallotChecks(checks.kind(), height), checks.encode());
-    }
+
     List<StateChange> rows = new ArrayList<>();
     valuesByKey.forEach((key, value) -> rows.add(new StateChange.Put(key, value)));
     return rows;
-  }
-
-  static Optional<BallotChecks> findChecks(
-      StateReader index, BallotChecks.Kind kind, long fromHeight) {
-    List<byte[]> rows = new ArrayList<>();
-    index.scanState(
-        IndexKeys.forBallotChecks(kind, fromHeight),
-        IndexKeys.forBallotChecks(kind, Long.MAX_VALUE),
-        (_, row) -> !rows.add(row));
-    return rows.stream().findFirst().map(row -> ByteReader.decode(row, BallotChecks::read));
   }
 
   private static byte[] encodeItem(AddedBallots added, int batchSize, boolean hasSets) {
@@ -142,9 +129,7 @@ final class BallotIndex {
     long height = block.header().height();
     List<byte[]> keys = listUnfilteredKeys(block);
     keys.add(IndexKeys.forCrowdedBlock(height));
-    for (BallotChecks.Kind kind : BallotChecks.Kind.values()) {
-      keys.add(IndexKeys.forBallotChecks(kind, height));
-    }
+    keys.addAll(IndexKeys.listReleasedCheckKeys(height));
     keys.add(IndexKeys.forSharedItems(block.hash(), height));
     Stream.concat(
             body.ballots().stream().map(BatchBallots::openingHash),

@@ -11,12 +11,12 @@ import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.ledger.AddedBallots;
-import coop.cirrane.ledger.BallotChecks;
 import coop.cirrane.ledger.ChainHistory;
 import coop.cirrane.ledger.CheckpointBase;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.LedgerStore;
+import coop.cirrane.ledger.PageHistory;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.ledger.archive.DamagedBlockException;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
@@ -364,11 +364,6 @@ public final class DiskLedgerStore implements LedgerStore {
   }
 
   @Override
-  public Optional<BallotChecks> findBallotChecks(BallotChecks.Kind kind, long fromHeight) {
-    return BallotIndex.findChecks(index, kind, fromHeight);
-  }
-
-  @Override
   public Optional<ChainHistory> openHistory() {
     return Optional.of(new DiskChainHistory(this));
   }
@@ -406,6 +401,18 @@ public final class DiskLedgerStore implements LedgerStore {
         ? new IllegalArgumentException("no proposal has the number " + number)
         : new HistoryUnavailableException(
             "this node holds no block that opened proposal number " + number);
+  }
+
+  @Override
+  public PageHistory getPageHistory(long number) {
+    RecordIndex.Opening opening = getOpening(number);
+    // The manifest comes first, since a backfill writes a block's rows before it.
+    Manifest held = manifest;
+    if (opening.height() <= held.getLastMissing().height()) {
+      throw EntryReader.createMissingBlockError(held.getLastMissing().height());
+    }
+    return new PageHistory(
+        opening.lastNumber(), recordIndex.listHeights(opening, held.tip().height()));
   }
 
   Digest getHeaderLogNode(int level, long nodeIndex) {

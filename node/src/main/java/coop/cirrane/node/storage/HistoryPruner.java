@@ -1,8 +1,10 @@
 package coop.cirrane.node.storage;
 
 import com.google.common.collect.Lists;
+import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.ledger.archive.ArchivedBlock;
+import coop.cirrane.ledger.offense.VoteArchive;
 import coop.cirrane.ledger.table.MerkleNode;
 import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.node.storage.Manifest.Position;
@@ -12,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -132,9 +135,10 @@ final class HistoryPruner {
                 new MerkleNode(level, nodeCount - 1, reader.getNode(level, nodeCount - 1))));
       }
     }
-    store
-        .findArchivedBlock(height)
-        .ifPresent(archived -> rows.addAll(RecordIndex.listDeletions(archived.header())));
+    Optional<BlockHeader> lastPruned = store.findArchivedBlock(height).map(ArchivedBlock::header);
+    lastPruned.ifPresent(header -> rows.addAll(RecordIndex.listDeletions(header)));
+    lastPruned.ifPresent(
+        header -> new VoteArchive(store).deleteNullificationsBefore(header.epochView()));
     store.writeIndex(rows, current -> current.withPruned(new Position(height, ledgerSize)));
     storage.getDatabase().flush(true);
     LOG.info("Pruning the blocks up to {} and the entries before {}", height, ledgerSize);

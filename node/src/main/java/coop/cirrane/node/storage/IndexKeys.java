@@ -2,8 +2,8 @@ package coop.cirrane.node.storage;
 
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.ledger.BallotChecks;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /** The keys of the index table. docs/operators/storage.md lists their values. */
 final class IndexKeys {
@@ -58,8 +58,9 @@ final class IndexKeys {
     return createKey('D', proposalId.word0(), proposalId.word1(), epoch, signerIndex, height);
   }
 
-  static byte[] forBallotChecks(BallotChecks.Kind kind, long height) {
-    return createKey('U', kind.ordinal(), height);
+  /** The keys under which releases up to 0.3.0 listed a block's ballots for a search. */
+  static List<byte[]> listReleasedCheckKeys(long height) {
+    return List.of(createKey('U', 0, height), createKey('U', 1, height));
   }
 
   /** Names a page of rules version 4, so that a scan from any of its numbers finds it. */

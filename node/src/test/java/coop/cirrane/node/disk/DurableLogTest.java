@@ -6,8 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
-import coop.cirrane.consensus.host.ClaimChunk;
-import coop.cirrane.consensus.host.ClaimChunk.Target;
 import coop.cirrane.node.disk.DiskImage.Page;
 import coop.cirrane.node.disk.LogType.OpenLog;
 import coop.cirrane.node.disk.ReadErrorInjector.Fault;
@@ -209,22 +207,22 @@ class DurableLogTest {
     }
   }
 
-  /** The pending claims are replaced because the current generation holds them. */
+  /** The older generation is dropped because the chunk that starts the new one repeats it. */
   @Test
-  void claimsThatPrecedeAReplacementSurviveAReadError() throws Exception {
+  void chunksThatPrecedeANewGenerationSurviveAReadError() throws Exception {
     DiskImage before;
     DiskImage after;
-    try (ClaimFiles files = new ClaimFiles(directory)) {
+    try (SignatureFiles files = new SignatureFiles(directory)) {
       before = DiskImage.readDirectory(directory);
       for (int number = 1; number <= 20; number++) {
-        files.append(new ClaimChunk(Target.CURRENT_GENERATION, LogType.createBytes(number)));
+        files.append(LogType.createBytes(number), false);
       }
-      files.replacePending(LogType.createBytes(21));
+      files.append(LogType.createBytes(21), true);
       after = DiskImage.readDirectory(directory);
     }
     for (Page page : selectEndPages(after.listChangedPages(before))) {
       after.replaceDirectory(directory);
-      assertEquals(21, parseLoadedCount(runStart(LogType.PENDING_CLAIMS, page, Fault.PAGE)));
+      assertEquals(21, parseLoadedCount(runStart(LogType.CURRENT_CLAIMS, page, Fault.PAGE)));
     }
   }
 }

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.fail;
 
 import com.google.common.collect.Lists;
 import coop.cirrane.consensus.ballotsigning.BallotJournalRecord;
-import coop.cirrane.consensus.host.ClaimChunk;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.vote.EpochView;
@@ -15,6 +14,7 @@ import coop.cirrane.node.storage.segment.SegmentLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -42,13 +42,14 @@ enum LogType {
   CURRENT_CLAIMS {
     @Override
     OpenLog openLog(Path directory) throws IOException {
-      return openClaims(directory, ClaimChunk.Target.CURRENT_GENERATION);
+      return openClaims(directory);
     }
   },
+  /** Differs only in the file of its released fixture. */
   PENDING_CLAIMS {
     @Override
     OpenLog openLog(Path directory) throws IOException {
-      return openClaims(directory, ClaimChunk.Target.PENDING);
+      return openClaims(directory);
     }
   },
   JOURNAL {
@@ -139,17 +140,19 @@ enum LogType {
     }
   }
 
-  private static OpenLog openClaims(Path directory, ClaimChunk.Target target) throws IOException {
-    ClaimFiles files = new ClaimFiles(directory);
+  private static OpenLog openClaims(Path directory) throws IOException {
+    SignatureFiles files = new SignatureFiles(directory);
     int count = 0;
     for (byte[] chunk : files.takeStoredChunks()) {
-      assertArrayEquals(createBytes(++count), chunk);
+      // Both generations hold the chunk that starts the newer one.
+      count += Arrays.equals(createBytes(count), chunk) ? 0 : 1;
+      assertArrayEquals(createBytes(count), chunk);
     }
     return new OpenLog(
         count,
         numbers -> {
           for (int number : numbers) {
-            files.append(new ClaimChunk(target, createBytes(number)));
+            files.append(createBytes(number), false);
           }
           files.sync();
         },

@@ -1,7 +1,7 @@
 package coop.cirrane.simulation.byzantine;
 
 import coop.cirrane.consensus.protocol.Message;
-import coop.cirrane.consensus.protocol.Message.Claims;
+import coop.cirrane.consensus.protocol.Message.ForwardedVotes;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
 
@@ -18,7 +18,7 @@ public final class CensoringLeader implements Behavior {
   @Override
   public void receive(NodeProcess process, String peerId, Message message) {
     boolean isCensored =
-        message instanceof Claims
+        message instanceof ForwardedVotes
             || message instanceof Message.InputEscalation
             || (censorsSubmissions
                 ? message instanceof Message.InputSubmission

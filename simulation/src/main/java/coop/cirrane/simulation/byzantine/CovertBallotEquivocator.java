@@ -52,7 +52,8 @@ public final class CovertBallotEquivocator implements Behavior {
 
   @Override
   public void send(NodeProcess process, List<String> peerIds, Message message) {
-    if (!new Adversary(process).hasOwnBallots(message) && !(message instanceof Message.Claims)) {
+    if (!new Adversary(process).hasOwnBallots(message)
+        && !(message instanceof Message.ForwardedVotes)) {
       process.transmit(peerIds, message);
     }
   }

@@ -4,7 +4,7 @@ import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.BarrierQuery;
 import coop.cirrane.consensus.protocol.Message.ChainRequest;
-import coop.cirrane.consensus.protocol.Message.Claims;
+import coop.cirrane.consensus.protocol.Message.ForwardedVotes;
 import coop.cirrane.consensus.protocol.Message.RecoveryQuery;
 import coop.cirrane.consensus.protocol.Message.Status;
 import coop.cirrane.consensus.protocol.Message.Vote;
@@ -28,7 +28,7 @@ public enum Flood {
   RECORDS,
   RELAYED_RECORDS,
   ESCALATED_RECORDS,
-  FORWARDED_CLAIMS,
+  FORWARDED_VOTES,
   PROPOSALS,
   FENCES,
   CONSENTS,
@@ -52,8 +52,8 @@ public enum Flood {
       case CONSENTS ->
           new Message.Consent(
               epochNumber, process.getKeys().bls().sign(adversary.drawDigest().toBytes()));
-      case FORWARDED_CLAIMS ->
-          new Claims(
+      case FORWARDED_VOTES ->
+          new ForwardedVotes(
               epochNumber, List.of(SignedClaim.OfVote.fromCertificate(forgeVote(adversary))));
       case PROPOSALS ->
           new Message.InputSubmission(

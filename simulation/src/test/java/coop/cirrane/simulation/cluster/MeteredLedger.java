@@ -9,28 +9,25 @@ import coop.cirrane.core.block.UpgradeConsent;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.evidence.Evidence;
-import coop.cirrane.ledger.BallotChecks;
 import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.InvalidBlockException;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.PackedBatch;
+import coop.cirrane.ledger.PageHistory;
 import coop.cirrane.ledger.SignerBallots;
 import coop.cirrane.ledger.UnrecordedChoices;
 import coop.cirrane.ledger.archive.DamagedBlockException;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.engine.BlockOutcome;
+import coop.cirrane.ledger.offense.VoteArchive;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Charges a processor for the work of {@code ledger}, and reports its commits to the disk. */
-record MeteredLedger(
-    Ledger ledger,
-    SimulatedDisk disk,
-    CostModel costs,
-    Processor processor,
-    Runnable onRecordSearch)
+record MeteredLedger(Ledger ledger, SimulatedDisk disk, CostModel costs, Processor processor)
     implements Ledger {
   @Override
   public LedgerState getFinalizedState() {
@@ -136,6 +133,7 @@ record MeteredLedger(
   @Override
   public Optional<Block> findBlock(long height) {
     checkIntact(height);
+    disk.countBlockRead();
     return ledger.findBlock(height);
   }
 
@@ -148,11 +146,6 @@ record MeteredLedger(
   @Override
   public boolean hasProposal(Digest proposalId) {
     return ledger.hasProposal(proposalId);
-  }
-
-  @Override
-  public Optional<BallotChecks> findBallotChecks(BallotChecks.Kind kind, long fromHeight) {
-    return ledger.findBallotChecks(kind, fromHeight);
   }
 
   @Override
@@ -172,7 +165,7 @@ record MeteredLedger(
   @Override
   public List<Evidence> findRecordConflicts(long height, int signerIndex) {
     checkIntact(height);
-    onRecordSearch.run();
+
     return ledger.findRecordConflicts(height, signerIndex);
   }
 
@@ -203,5 +196,18 @@ record MeteredLedger(
   @Override
   public void markChecked(long height) {
     ledger.markChecked(height);
+  }
+
+  @Override
+  public PageHistory getPageHistory(long number) {
+    if (disk.getHistory() != SimulatedDisk.History.COMPLETE) {
+      throw new HistoryUnavailableException("the store lacks the blocks of number " + number);
+    }
+    return ledger.getPageHistory(number);
+  }
+
+  @Override
+  public VoteArchive getVoteArchive() {
+    return ledger.getVoteArchive();
   }
 }

@@ -2,7 +2,6 @@ package coop.cirrane.simulation.cluster;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import coop.cirrane.consensus.host.ClaimChunk;
 import coop.cirrane.consensus.signing.JournalRecord;
 import coop.cirrane.consensus.signing.SigningJournal;
 import coop.cirrane.core.block.Block;
@@ -15,7 +14,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /** A node's signing journal, stored blocks and ledger store. It outlives the node's processes. */
 public final class SimulatedDisk implements SigningJournal {
@@ -23,11 +21,12 @@ public final class SimulatedDisk implements SigningJournal {
   private List<JournalRecord> journalRecords = new ArrayList<>();
   private final Map<Digest, SignedBlock> blocks = new LinkedHashMap<>();
   private InMemoryLedgerStore store = new InMemoryLedgerStore();
-  private final List<byte[]> claimChunks = new ArrayList<>();
-  private int previousClaimChunkCount;
+  private final List<byte[]> signatureChunks = new ArrayList<>();
+  private int previousChunkCount;
   private long lastDamagedHeight;
   private History history = History.COMPLETE;
-  private final List<byte[]> pendingClaimChunks = new ArrayList<>();
+  private long signatureWriteCount;
+  private long blockReadCount;
   private SimulatedBallotJournal ballotJournal = new SimulatedBallotJournal();
   private int syncedRecordCount;
   private long writeCount;
@@ -125,21 +124,34 @@ public final class SimulatedDisk implements SigningJournal {
     blocks.values().removeIf(block -> block.block().header().epochView().isBefore(floor));
   }
 
-  List<byte[]> loadClaims() {
-    return Stream.concat(claimChunks.stream(), pendingClaimChunks.stream()).toList();
+  List<byte[]> loadSignatures() {
+    return List.copyOf(signatureChunks);
   }
 
   /** Writes and syncs the chunk. */
-  void appendClaims(ClaimChunk chunk) {
-    if (chunk.target() == ClaimChunk.Target.NEW_GENERATION) {
-      claimChunks.subList(0, previousClaimChunkCount).clear();
-      previousClaimChunkCount = claimChunks.size();
+  void appendSignatures(byte[] chunk, boolean startsGeneration) {
+    signatureWriteCount++;
+    if (startsGeneration) {
+      signatureChunks.subList(0, previousChunkCount).clear();
+      previousChunkCount = signatureChunks.size();
     }
-    (chunk.target() == ClaimChunk.Target.PENDING ? pendingClaimChunks : claimChunks)
-        .add(chunk.bytes());
+    signatureChunks.add(chunk);
   }
 
-  /** Unless it is complete, no comparison of a held claim finds a stored block. */
+  public long getSignatureWriteCount() {
+    return signatureWriteCount;
+  }
+
+  void countBlockRead() {
+    blockReadCount++;
+  }
+
+  /** Returns how often the replica has asked for a stored block, other than to serve the chain. */
+  public long getBlockReadCount() {
+    return blockReadCount;
+  }
+
+  /** Unless it is complete, no comparison of a held record finds a stored block. */
   public enum History {
     COMPLETE,
     BACKFILLING,
@@ -155,18 +167,13 @@ public final class SimulatedDisk implements SigningJournal {
   }
 
   public long countClaimBytes() {
-    return loadClaims().stream().mapToLong(chunk -> chunk.length).sum();
+    return loadSignatures().stream().mapToLong(chunk -> chunk.length).sum();
   }
 
   public void deleteClaims() {
-    claimChunks.clear();
-    pendingClaimChunks.clear();
-    previousClaimChunkCount = 0;
-  }
+    signatureChunks.clear();
 
-  void replacePendingClaims(byte[] chunk) {
-    pendingClaimChunks.clear();
-    pendingClaimChunks.add(chunk);
+    previousChunkCount = 0;
   }
 
   void countLedgerWrite() {

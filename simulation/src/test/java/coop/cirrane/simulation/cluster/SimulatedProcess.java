@@ -7,7 +7,6 @@ import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.ballotsigning.BallotRequest;
 import coop.cirrane.consensus.ballotsigning.BallotResult;
 import coop.cirrane.consensus.ballotsigning.BallotSigner;
-import coop.cirrane.consensus.host.ClaimChunk;
 import coop.cirrane.consensus.host.Host;
 import coop.cirrane.consensus.host.NodeIdentity;
 import coop.cirrane.consensus.host.ReplicaListener;
@@ -58,7 +57,7 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
   private final SimulatedDisk disk;
   private final CostModel costs;
   private final Processor processor;
-  private final List<Runnable> queuedClaimWrites = new ArrayList<>();
+  private final List<Runnable> queuedSignatureWrites = new ArrayList<>();
   private final SplittableRandom random;
   private final long monotonicOffsetMs;
   private final Signer signer;
@@ -78,8 +77,6 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
   private int ballotRequestCount;
   private boolean isSignerBusy;
   private Predicate<BallotRequest.SignRecord> isRefused = _ -> false;
-  private int searchDelayMs;
-  private int pendingSearchDelayMs;
 
   /** The first copy of a block for each node is no peer's doing. */
   private long firstCopyByteCount;
@@ -105,8 +102,7 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
             new StateMachine(cluster.getGenesis(), scheme, disk.getStore()),
             disk,
             costs,
-            processor,
-            () -> pendingSearchDelayMs = searchDelayMs);
+            processor);
     policy = new SimulatedPolicy(cluster, node, options.votePattern);
     replica =
         new Replica(
@@ -290,11 +286,6 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
     return processor.getMaxTaskCheckCount();
   }
 
-  /** Makes each later search for a late record take that much longer. */
-  public void setSearchDelayMs(int searchDelayMs) {
-    this.searchDelayMs = searchDelayMs;
-  }
-
   @Override
   public <T> void offload(Supplier<T> work, Consumer<T> onResult) {
     SimulatedNode peer = chargedPeer;
@@ -474,22 +465,13 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
   }
 
   @Override
-  public List<byte[]> takeStoredClaims() {
-    return disk.loadClaims();
+  public List<byte[]> takeStoredSignatures() {
+    return disk.loadSignatures();
   }
 
   @Override
-  public void appendClaims(ClaimChunk chunk) {
-    writeClaims(() -> disk.appendClaims(chunk));
-  }
-
-  @Override
-  public void replacePendingClaims(byte[] chunk, Runnable onDurable) {
-    writeClaims(
-        () -> {
-          disk.replacePendingClaims(chunk);
-          processor.enqueue(onDurable);
-        });
+  public void appendSignatures(byte[] chunk, boolean startsGeneration) {
+    writeSignatures(() -> disk.appendSignatures(chunk, startsGeneration));
   }
 
   /** Returns {@link Long#MAX_VALUE} while this process runs. */
@@ -498,17 +480,19 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
   }
 
   /** The writes that queue during one sync latency share it. A crash before its end loses them. */
-  private void writeClaims(Runnable write) {
-    if (queuedClaimWrites.isEmpty()) {
-      cluster.getEvents().schedule(Math.ceilDiv(costs.syncLatencyUs(), 1_000), this::syncClaims);
+  private void writeSignatures(Runnable write) {
+    if (queuedSignatureWrites.isEmpty()) {
+      cluster
+          .getEvents()
+          .schedule(Math.ceilDiv(costs.syncLatencyUs(), 1_000), this::syncSignatures);
     }
-    queuedClaimWrites.add(write);
+    queuedSignatureWrites.add(write);
   }
 
-  private void syncClaims() {
+  private void syncSignatures() {
     if (getStopTimeMs() == Long.MAX_VALUE) {
-      List<Runnable> writes = List.copyOf(queuedClaimWrites);
-      queuedClaimWrites.clear();
+      List<Runnable> writes = List.copyOf(queuedSignatureWrites);
+      queuedSignatureWrites.clear();
       writes.forEach(Runnable::run);
     }
   }

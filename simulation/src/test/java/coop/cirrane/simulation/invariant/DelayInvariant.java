@@ -139,7 +139,7 @@ public final class DelayInvariant {
           Kind.EVIDENCE_DELAY,
           () -> "the ledger lacks " + offense,
           EVIDENCE_DELAY_MS,
-          () -> invariants.getOffenses().stream().anyMatch(offense::isProvedBy));
+          () -> offenses.isSettled(offense));
     }
   }
 

@@ -1,5 +1,6 @@
 package coop.cirrane.simulation.invariant;
 
+import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.cluster.SimulatedNode;
@@ -11,11 +12,15 @@ import java.util.Map;
 
 /**
  * Crashes, power losses, pauses and partitions only delay the proof of an offense, if honest nodes
- * had the time to store both claims and still have those disks.
+ * had the time to store both signatures and still have those disks.
  */
 public final class DurableProofInvariant {
-  /** One sync of the claim log. */
-  private static final long STORE_DELAY_MS = 3;
+  /** One sync of the log of held signatures. */
+  public static final long IDLE_STORE_DELAY_MS = 3;
+
+  /** A busy node starts a write every 250 ms, at its next step or tick. */
+  public static final long BUSY_STORE_DELAY_MS =
+      250 + Tuning.TICK_INTERVAL_MS + IDLE_STORE_DELAY_MS;
 
   /** A holder repeats a lost message after 10 s, and faulty leaders add their windows. */
   private static final Duration PROOF_TIMEOUT = Duration.ofSeconds(30);
@@ -23,7 +28,10 @@ public final class DurableProofInvariant {
   private final SimulatedCluster cluster;
   private final OffenseObserver observer;
 
-  DurableProofInvariant(SimulatedCluster cluster) {
+  private final long storeDelayMs;
+
+  DurableProofInvariant(SimulatedCluster cluster, long storeDelayMs) {
+    this.storeDelayMs = storeDelayMs;
     this.cluster = cluster;
     observer = new OffenseObserver(cluster.getScheme(), cluster.getInvariants());
   }
@@ -41,11 +49,11 @@ public final class DurableProofInvariant {
             .toList();
     long endMs = cluster.getEvents().getTimeMs() + PROOF_TIMEOUT.toMillis();
     for (Offense offense : offenses) {
-      while (!cluster.getInvariants().isProved(offense)) {
+      while (!observer.isSettled(offense)) {
         Violation.check(
             cluster.getEvents().getTimeMs() < endMs,
             Violation.Kind.EVIDENCE_DELAY,
-            "the ledger lacks %s after the faults have ended; its claims: %s",
+            "the ledger lacks %s after the faults have ended; its signatures: %s",
             offense,
             observer.getDeliveriesByOffense().get(offense));
         cluster.advanceTime(Duration.ofMillis(100));
@@ -54,7 +62,7 @@ public final class DurableProofInvariant {
   }
 
   private boolean isStored(Delivery delivery) {
-    return delivery.process().getStopTimeMs() - delivery.timeMs() > STORE_DELAY_MS
+    return delivery.process().getStopTimeMs() - delivery.timeMs() > storeDelayMs
         && delivery.node().getDisk().equals(delivery.disk())
         && cluster.getActiveNodes().contains(delivery.node());
   }

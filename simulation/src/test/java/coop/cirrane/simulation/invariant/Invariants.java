@@ -67,6 +67,7 @@ public final class Invariants {
   private final List<Block> blocks = new ArrayList<>();
   private final List<List<Entry>> entriesByBlock = new ArrayList<>();
   private final List<Entry.Offense> offenses = new ArrayList<>();
+  private final List<Entry.Conflict> conflicts = new ArrayList<>();
   private final Set<OffenseObserver.Offense> retiredKeyOffenses = new HashSet<>();
   private final List<Fork> forks = new ArrayList<>();
   private final Set<String> faultyIds = new HashSet<>();
@@ -97,8 +98,8 @@ public final class Invariants {
   }
 
   /** Starts to note the offenses that must be proved despite crashes. */
-  public DurableProofInvariant startProofChecks() {
-    proofs = new DurableProofInvariant(cluster);
+  public DurableProofInvariant startProofChecks(long storeDelayMs) {
+    proofs = new DurableProofInvariant(cluster, storeDelayMs);
     return proofs;
   }
 
@@ -186,6 +187,10 @@ public final class Invariants {
   /** Returns the committed blocks from height 1 on. */
   public List<Block> getBlocks() {
     return Collections.unmodifiableList(blocks);
+  }
+
+  public List<Entry.Conflict> getConflicts() {
+    return Collections.unmodifiableList(conflicts);
   }
 
   public List<Entry.Offense> getOffenses() {
@@ -474,11 +479,13 @@ public final class Invariants {
             "%s is recorded twice",
             offense);
         offenses.add(offense);
-      } else if (entry.content() instanceof Entry.Conflict conflict
-          && isKeyRetired(conflict, epoch.snapshot())) {
-        retiredKeyOffenses.add(
-            new OffenseObserver.Offense(
-                conflict.nodeId(), conflict.conflictEpoch(), conflict.kind()));
+      } else if (entry.content() instanceof Entry.Conflict conflict) {
+        conflicts.add(conflict);
+        if (isKeyRetired(conflict, epoch.snapshot())) {
+          retiredKeyOffenses.add(
+              new OffenseObserver.Offense(
+                  conflict.nodeId(), conflict.conflictEpoch(), conflict.kind()));
+        }
       }
     }
     if (executed.block().header().closesEpoch()) {

@@ -2,12 +2,16 @@ package coop.cirrane.simulation.scenario;
 
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.range.Anchor;
+import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.simulation.byzantine.Adversary;
+import coop.cirrane.simulation.byzantine.RecordForger;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.ClusterOptions;
 import coop.cirrane.simulation.cluster.NodeProcess;
@@ -18,6 +22,7 @@ import coop.cirrane.simulation.invariant.DurableProofInvariant;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 
 /**
@@ -37,18 +42,18 @@ public final class HolderCrashScenario {
 
   public HolderCrashScenario(long seed) {
     random = new SplittableRandom(seed).split();
-    Behavior dropsClaims =
+    Behavior dropsForwardedVotes =
         new Behavior() {
           @Override
           public void receive(NodeProcess process, String peerId, Message message) {
-            if (!(message instanceof Message.Claims)) {
+            if (!(message instanceof Message.ForwardedVotes)) {
               Behavior.super.receive(process, peerId, message);
             }
           }
         };
     cluster =
         new ClusterOptions(seed, Collections.nCopies(NODE_COUNT, 10))
-            .setBehavior(0, dropsClaims)
+            .setBehavior(0, dropsForwardedVotes)
             .setVotePattern((index, _) -> index == 0 ? Choice.BLANK : Choice.YES)
             .start();
     client = new SimulatedClient(cluster);
@@ -56,10 +61,11 @@ public final class HolderCrashScenario {
 
   /** Throws a violation if an offense gets no entry. */
   public void run() {
-    DurableProofInvariant proofs = cluster.getInvariants().startProofChecks();
+    DurableProofInvariant proofs =
+        cluster.getInvariants().startProofChecks(DurableProofInvariant.IDLE_STORE_DELAY_MS);
     for (int round = 0; round < ROUND_COUNT; round++) {
       cluster.runUntilReady(TIMEOUT);
-      sendConflictingClaims();
+      sendConflictingSignatures();
       // The next epoch makes the same offenses new.
       int weight = 11 + round;
       long changeDelayMs = random.nextBoolean() ? 0 : 8_000;
@@ -80,17 +86,22 @@ public final class HolderCrashScenario {
     }
   }
 
-  private void sendConflictingClaims() {
+  private void sendConflictingSignatures() {
     SignedProposal proposal = client.submit(ProposalType.DISPATCH_RULE, LIFETIME);
     client.waitForOutcome(proposal, TIMEOUT);
 
     Adversary adversary = new Adversary(cluster.getNode(0).getProcess());
     long view = Views.getLastView(Views.getWindow(cluster.getNewestStatus().view()));
     List<SimulatedNode> nodes = cluster.getHonestNodes();
-    for (int count = 0; count < 2; count++) {
-
+    RecordForger forger = RecordForger.find(adversary).orElseThrow();
+    Entry entry = cluster.getInvariants().findDecision(proposal.id()).orElseThrow();
+    long number = ((Entry.Decision) entry.content()).count().orElseThrow().proposalNumber();
+    Anchor anchor = forger.findAnchor(forger.state().findPage(number).orElseThrow());
+    for (Choice choice : List.of(Choice.YES, Choice.NO)) {
       for (Message message :
           List.of(
+              forger.createMessage(
+                  forger.signRecord(anchor, RangeChoices.of(Map.of(number, choice)))),
               adversary.signVote(new Statement(VoteKind.NOTARIZE, view, adversary.drawDigest())))) {
         adversary
             .process()

@@ -243,7 +243,8 @@ public final class RandomScenario {
       checkResources(cluster);
       run.rollBackHonestNode();
     } else {
-      DurableProofInvariant proofs = cluster.getInvariants().startProofChecks();
+      DurableProofInvariant proofs =
+          cluster.getInvariants().startProofChecks(DurableProofInvariant.BUSY_STORE_DELAY_MS);
       injectFaults(cluster, client);
       cluster.runUntil(
           "the ledger has the latest rules version",

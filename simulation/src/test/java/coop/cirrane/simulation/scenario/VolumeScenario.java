@@ -41,7 +41,7 @@ public final class VolumeScenario {
 
         @Override
         public void receive(NodeProcess process, String peerId, Message message) {
-          if (message instanceof Message.Claims) {
+          if (message instanceof Message.ForwardedVotes) {
             return;
           }
           process.deliver(
@@ -177,7 +177,7 @@ public final class VolumeScenario {
         .getNetwork()
         .setFilter(
             (sender, receiver, message) ->
-                !(message instanceof Message.Vote || message instanceof Message.Claims)
+                !(message instanceof Message.Vote || message instanceof Message.ForwardedVotes)
                     || (sender.equals(node) && receiver.equals(holder)));
     submitDirectly(cluster.getLeader());
     advanceSeconds(random.nextInt(1, 20));

@@ -4,8 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Streams;
-import coop.cirrane.consensus.host.ClaimChunk;
-import coop.cirrane.consensus.host.ClaimChunk.Target;
 import coop.cirrane.node.storage.TestFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -19,20 +17,17 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class ClaimFilesTest {
+class SignatureFilesTest {
   @TempDir Path directory;
 
   private void appendChunk(int number, boolean startsGeneration) throws IOException {
-    try (ClaimFiles files = new ClaimFiles(directory)) {
-      files.append(
-          new ClaimChunk(
-              startsGeneration ? Target.NEW_GENERATION : Target.CURRENT_GENERATION,
-              new byte[] {(byte) number}));
+    try (SignatureFiles files = new SignatureFiles(directory)) {
+      files.append(new byte[] {(byte) number}, startsGeneration);
     }
   }
 
   private List<Integer> loadNumbers() throws IOException {
-    try (ClaimFiles files = new ClaimFiles(directory)) {
+    try (SignatureFiles files = new SignatureFiles(directory)) {
       return Streams.stream(files.takeStoredChunks()).map(chunk -> (int) chunk[0]).toList();
     }
   }
@@ -42,31 +37,27 @@ class ClaimFilesTest {
     appendChunk(1, false);
     appendChunk(2, true);
     appendChunk(3, false);
-    assertEquals(List.of(1, 2, 3), loadNumbers());
+    assertEquals(List.of(1, 2, 2, 3), loadNumbers());
     appendChunk(4, true);
-    assertEquals(List.of(2, 3, 4), loadNumbers());
+    assertEquals(List.of(2, 3, 4, 4), loadNumbers());
   }
 
   @Test
-  void replacesOnlyThePendingChunks() throws IOException {
-    try (ClaimFiles files = new ClaimFiles(directory)) {
-      files.append(new ClaimChunk(Target.PENDING, new byte[] {1}));
-    }
-    appendChunk(2, true);
-    assertEquals(List.of(2, 1), loadNumbers());
-    try (ClaimFiles files = new ClaimFiles(directory)) {
-      files.replacePending(new byte[] {3});
-      files.append(new ClaimChunk(Target.PENDING, new byte[] {4}));
-    }
-    assertEquals(List.of(2, 3, 4), loadNumbers());
+  void thePendingFileOfAReleaseStaysUntilTheNextGeneration() throws IOException {
+    AppendLog.create(directory.resolve("pending.log"), List.of(AppendLog.toRecord(new byte[] {1})))
+        .close();
+    appendChunk(2, false);
+    assertEquals(List.of(1, 2), loadNumbers());
+    appendChunk(3, true);
+    assertEquals(List.of(2, 3, 3), loadNumbers());
   }
 
   @Test
   void thePaddingOfManySmallSyncsIsBounded() throws IOException {
     List<Integer> numbers = IntStream.range(0, 1_500).map(index -> index % 100).boxed().toList();
-    try (ClaimFiles files = new ClaimFiles(directory)) {
+    try (SignatureFiles files = new SignatureFiles(directory)) {
       for (int number : numbers) {
-        files.append(new ClaimChunk(Target.CURRENT_GENERATION, createChunk(number, 100)));
+        files.append(createChunk(number, 100), false);
         files.sync();
         assertTrue(Files.size(directory.resolve("current.log")) < 10 << 20);
       }
@@ -86,10 +77,9 @@ class ClaimFilesTest {
 
   @Test
   void readsChunksAcrossPages() throws IOException {
-    try (ClaimFiles files = new ClaimFiles(directory)) {
+    try (SignatureFiles files = new SignatureFiles(directory)) {
       for (byte number = 1; number <= 5; number++) {
-        files.append(
-            new ClaimChunk(Target.CURRENT_GENERATION, Arrays.copyOf(new byte[] {number}, 700_000)));
+        files.append(Arrays.copyOf(new byte[] {number}, 700_000), false);
       }
     }
     appendChunk(6, false);
@@ -100,24 +90,23 @@ class ClaimFilesTest {
   @CsvSource({"100, false", "5000, false", "100, true", "5000, true"})
   void aTornAppendLosesNoSyncedChunk(int chunkLength, boolean replacesFiles, @TempDir Path image)
       throws IOException {
-    try (ClaimFiles files = new ClaimFiles(directory)) {
-      files.append(new ClaimChunk(Target.CURRENT_GENERATION, createChunk(1, chunkLength)));
-      files.append(new ClaimChunk(Target.PENDING, createChunk(2, chunkLength)));
+    try (SignatureFiles files = new SignatureFiles(directory)) {
+      files.append(createChunk(1, chunkLength), false);
+      files.append(createChunk(2, chunkLength), false);
       files.sync();
       if (replacesFiles) {
-        files.append(new ClaimChunk(Target.NEW_GENERATION, createChunk(3, chunkLength)));
-        files.replacePending(createChunk(4, chunkLength));
+        files.append(createChunk(3, chunkLength), true);
       }
       tearNextAppends(files, image);
     }
     directory = image;
-    assertEquals(replacesFiles ? List.of(1, 3, 4) : List.of(1, 2), loadNumbers());
+    assertEquals(replacesFiles ? List.of(1, 2, 3, 3) : List.of(1, 2), loadNumbers());
   }
 
   @Test
   void aTornAppendLosesNoChunkOfAnEarlierProcess(@TempDir Path image) throws IOException {
     appendChunk(1, false);
-    try (ClaimFiles files = new ClaimFiles(directory)) {
+    try (SignatureFiles files = new SignatureFiles(directory)) {
       tearNextAppends(files, image);
     }
     directory = image;
@@ -130,11 +119,11 @@ class ClaimFilesTest {
     return chunk;
   }
 
-  /** Writes to {@code image} what a power loss during an append to each file leaves. */
-  private void tearNextAppends(ClaimFiles files, Path image) throws IOException {
+  /** Writes to {@code image} what a power loss during an append leaves. */
+  private void tearNextAppends(SignatureFiles files, Path image) throws IOException {
     DiskImage before = DiskImage.readDirectory(directory);
-    files.append(new ClaimChunk(Target.CURRENT_GENERATION, new byte[] {9}));
-    files.append(new ClaimChunk(Target.PENDING, new byte[] {9}));
+    files.append(new byte[] {9}, false);
+
     files.sync();
     DiskImage after = DiskImage.readDirectory(directory);
     after.replaceDirectory(image);

@@ -11,9 +11,9 @@ import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class LaterClaimsTest extends ClusterTest {
+class LaterVotesTest extends ClusterTest {
   @Test
-  void theClaimsThatAwaitAnEpochAreCheckedInBoundedSteps() {
+  void theVotesThatAwaitAnEpochAreCheckedInBoundedSteps() {
     start(createOptions(1, 7).setBehavior(0, SCRIPTED));
     var adversary = new Adversary(cluster.getNode(0).getProcess());
     SimulatedNode holder = cluster.getNode(1);

@@ -1,0 +1,208 @@
+package coop.cirrane.consensus.evidence;
+
+import com.google.common.collect.Sets;
+import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.mempool.Outbox;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.evidence.EpochRecord;
+import coop.cirrane.core.range.RangeRecord;
+import coop.cirrane.core.range.VoterAttestation;
+import coop.cirrane.ledger.engine.BlockOutcome;
+import coop.cirrane.ledger.engine.EngineState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Keeps each record that this node receives until a final block holds it. An honest record costs an
+ * insertion and a removal here. {@link RecordChecker} gets those that remain. See
+ * journal/held-records.md.
+ */
+final class RecordHolder {
+  private final ReplicaContext replica;
+  private final RetentionClock clock;
+  private final Supplier<CurrentEpoch> getCurrent;
+  private final HeldRecords records;
+  private final RecentAnchors anchors = new RecentAnchors();
+  private final RecordChecker checker;
+
+  /** The entries of earlier processes that no later one has cancelled, by sequence. */
+  private final SortedMap<Long, LogEntry.StoredRecord> restoredEntries = new TreeMap<>();
+
+  private long nextSequence;
+
+  RecordHolder(
+      ReplicaContext replica,
+      RetentionClock clock,
+      SignatureLog log,
+      Outbox outbox,
+      Supplier<CurrentEpoch> getCurrent) {
+    this.replica = replica;
+    this.clock = clock;
+    this.getCurrent = getCurrent;
+    records = new HeldRecords(log);
+    checker = new RecordChecker(replica, clock, records, anchors, outbox, getCurrent);
+  }
+
+  /**
+   * Requires a sender of the current snapshot. One that is ignored can still incriminate itself.
+   */
+  void addRecord(String senderId, long epochNumber, RangeRecord record) {
+    if (!(record.attestation() instanceof VoterAttestation.Single)
+        || !(replica.getFinalizedState() instanceof EngineState state)) {
+      return;
+    }
+    HeldRecord added = createRecord(nextSequence++, senderId, new EpochRecord(epochNumber, record));
+    CurrentEpoch current = getCurrent.get();
+    int selfIndex = current.context().selfIndex;
+    if ((added.isOwn || !current.isIgnored(senderId))
+        && (selfIndex < 0
+            || state.epoch().snapshot().getVoterNumber(selfIndex) != added.voterNumber)
+        && !records.containsCopy(added)
+        && !records.tryAddRecord(added)) {
+      replaceRecords(added, state);
+    }
+  }
+
+  private HeldRecord createRecord(long sequence, String senderId, EpochRecord signed) {
+    HeldRecord held = new HeldRecord(sequence, senderId, signed);
+    CurrentEpoch current = getCurrent.get();
+    int senderIndex = current.getNodeIndex(senderId);
+    held.isOwn =
+        senderIndex >= 0
+            && current.context().epoch.snapshot().getVoterNumber(senderIndex) == held.voterNumber;
+    held.retentionStartMs = clock.getTimeMs();
+    held.dueMs = replica.getNowMs() + RecordChecker.CHECK_DELAY_MS;
+    return held;
+  }
+
+  /**
+   * Makes room in a full quota. Among records of the lowest priority the newest go, so a flood
+   * displaces nothing that it follows, and nothing of a higher priority.
+   */
+  private void replaceRecords(HeldRecord added, EngineState state) {
+    records
+        .streamRoute(added)
+        .filter(
+            held ->
+                held.record.anchor().equals(added.record.anchor())
+                    && held.conflictsWith(added.record))
+        .findFirst()
+        .ifPresent(held -> checker.reportPair(held, added));
+    List<HeldRecord> route = new ArrayList<>(records.streamRoute(added).toList().reversed());
+    route.sort(Comparator.comparingInt(held -> getPriority(held, state)));
+    for (HeldRecord held : route) {
+      if (added.isReleased || getPriority(held, state) > getPriority(added, state)) {
+        return;
+      }
+      records.releaseRecord(held);
+      if (records.tryAddRecord(added)) {
+        return;
+      }
+    }
+  }
+
+  private int getPriority(HeldRecord held, EngineState state) {
+    if (held.priority < 0) {
+      held.priority =
+          switch (anchors.classifyAnchor(held.record, state)) {
+            case VOID, FUTURE -> 0;
+            case UNKNOWN -> 1;
+            case FINAL -> state.checkRecord(held.record, 0).isEmpty() ? 3 : 2;
+          };
+    }
+    return held.priority;
+  }
+
+  /** Releases the records of the block, and makes those due that one of them contradicts. */
+  void onCommitted(BlockOutcome outcome) {
+    anchors.addBlock(outcome.block());
+    if (records.getRecords().isEmpty()) {
+      return;
+    }
+    Snapshot snapshot = outcome.epoch().snapshot();
+    Set<RangeRecord> skippingRecords = Sets.newIdentityHashSet();
+    skippingRecords.addAll(outcome.skippingRecords());
+    for (RangeRecord recorded : outcome.block().listRecords()) {
+      for (int nodeIndex : recorded.attestation().listNodeIndexes(snapshot)) {
+        int voterNumber = snapshot.getVoterNumber(nodeIndex);
+        if (records.hasVoter(voterNumber)) {
+          for (HeldRecord held : List.copyOf(records.getRecords(voterNumber))) {
+            compareWithRecorded(held, recorded, skippingRecords.contains(recorded));
+          }
+        }
+      }
+    }
+  }
+
+  private void compareWithRecorded(HeldRecord held, RangeRecord recorded, boolean isSkipping) {
+    if (held.record.hasMessageOf(recorded)) {
+      held.isRecorded = true;
+      // Execution compares no ballot past its deadline.
+      if (!isSkipping) {
+        records.releaseRecord(held);
+      }
+    } else if (held.nextNumber != held.record.choices().firstNumber()
+        && held.conflictsWith(recorded)) {
+      held.nextNumber = held.record.choices().firstNumber();
+      held.dueMs = replica.getNowMs();
+    }
+  }
+
+  void runMaintenance() {
+    checker.runMaintenance();
+  }
+
+  /** Returns records that this node first forwarded before {@code sentBeforeMs}. */
+  Stream<RangeRecord> streamOverdueRecords(long sentBeforeMs) {
+    return records.getRecords().stream()
+        .filter(held -> held.firstForwardedMs < sentBeforeMs)
+        .map(held -> held.record)
+        .limit(RecordChecker.MAX_FORWARDED_COUNT)
+        .toList()
+        .stream();
+  }
+
+  void restoreEntry(LogEntry.StoredRecord entry) {
+    nextSequence = Math.max(nextSequence, entry.sequence() + 1);
+    restoredEntries.put(entry.sequence(), entry);
+  }
+
+  void restoreEntry(LogEntry.ReleasedRecord entry) {
+    nextSequence = Math.max(nextSequence, entry.sequence() + 1);
+    restoredEntries.remove(entry.sequence());
+  }
+
+  /** Compares the restored records with the tallies at once, since a catch-up removes those. */
+  void finishRestoring() {
+    for (LogEntry.StoredRecord entry : restoredEntries.values()) {
+      HeldRecord held = createRecord(entry.sequence(), entry.senderId(), entry.signed());
+      held.isLogged = true;
+      if (!records.tryAddRecord(held)) {
+        continue;
+      }
+      if (entry.isFinished()) {
+        held.nextNumber = -1;
+        held.hasUncountedBallot = true;
+        held.dueMs = Long.MAX_VALUE;
+        records.markFinished(held);
+      } else {
+        checker.releaseIfCounted(held);
+      }
+    }
+    restoredEntries.clear();
+  }
+
+  long countBytes() {
+    return records.getRecords().stream().mapToLong(HeldRecord::estimateByteCount).sum();
+  }
+
+  Stream<LogEntry> streamCarriedEntries() {
+    return records.getRecords().stream().map(HeldRecord::toLogEntry);
+  }
+}

@@ -1,0 +1,122 @@
+package coop.cirrane.consensus.evidence;
+
+import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.core.codec.DecodingException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the held signatures in batches, so that a restart of their holder hides no offense.
+ * Nothing waits for a write. The host keeps two generations of the log, and each new one starts
+ * with what is still needed of the dropped one. See journal/signature-log.md.
+ */
+final class SignatureLog {
+  /** The longest delay of a write, and the interval of the syncs under load. */
+  private static final long WRITE_INTERVAL_MS = 250;
+
+  /** The urgent writes that a node without load makes in the steps that request them. */
+  private static final int MAX_BURST_COUNT = 32;
+
+  private static final long MIN_GENERATION_BYTES = 4 << 20;
+
+  private final ReplicaContext replica;
+  private final List<Supplier<@Nullable LogEntry>> unwrittenEntries = new ArrayList<>();
+  private boolean isUrgent;
+  private long writtenMs = ReplicaContext.NEVER_MS;
+
+  /** The time at which a full burst is available again. */
+  private long burstRefilledMs = ReplicaContext.NEVER_MS;
+
+  private long generation;
+  private long generationByteCount;
+  private boolean isRotating;
+
+  SignatureLog(ReplicaContext replica) {
+    this.replica = replica;
+  }
+
+  /** Passes on the entries of earlier processes, which count as of the previous generation. */
+  void replayEntries(Consumer<LogEntry> deliver) {
+    for (byte[] chunk : replica.host().takeStoredSignatures()) {
+      generationByteCount += chunk.length;
+      try {
+        LogEntry.decodeAll(chunk).forEach(deliver);
+      } catch (DecodingException e) {
+        replica.listener().onEvent("skipping stored signatures: " + e.getMessage());
+      }
+    }
+    generation++;
+  }
+
+  long getGeneration() {
+    return generation;
+  }
+
+  void addEntry(LogEntry entry, boolean isEntryUrgent) {
+    addEntry(() -> entry, isEntryUrgent);
+  }
+
+  /** {@code createEntry} runs at the write, and returns null if that has become unnecessary. */
+  void addEntry(Supplier<@Nullable LogEntry> createEntry, boolean isEntryUrgent) {
+    unwrittenEntries.add(createEntry);
+    isUrgent |= isEntryUrgent;
+  }
+
+  void writeIfDue() {
+    if (unwrittenEntries.isEmpty()) {
+      return;
+    }
+    long nowMs = replica.getNowMs();
+    if (isUrgent && burstRefilledMs - nowMs <= (MAX_BURST_COUNT - 1) * WRITE_INTERVAL_MS) {
+      burstRefilledMs = Math.max(burstRefilledMs, nowMs) + WRITE_INTERVAL_MS;
+      writeEntries();
+    } else if (nowMs - writtenMs >= WRITE_INTERVAL_MS) {
+      writeEntries();
+    }
+  }
+
+  void writeEntries() {
+    List<LogEntry> entries =
+        unwrittenEntries.stream().map(Supplier::get).filter(Objects::nonNull).toList();
+    unwrittenEntries.clear();
+    isUrgent = false;
+    if (!entries.isEmpty()) {
+      byte[] chunk = LogEntry.encodeAll(entries);
+      writtenMs = replica.getNowMs();
+      generationByteCount += chunk.length;
+      replica.host().appendSignatures(chunk, false);
+    }
+  }
+
+  /** While this holds, a row that the ledger's store gains may outlast its entries unsynced. */
+  boolean isRotating() {
+    return isRotating;
+  }
+
+  /**
+   * Starts a generation once the current one has gained more than the {@code heldByteCount} that
+   * {@code streamCarriedEntries} may repeat. The rows that replace dropped entries are synced
+   * first.
+   */
+  void rotateIfDue(long heldByteCount, Supplier<Stream<LogEntry>> streamCarriedEntries) {
+    if (!isRotating && generationByteCount > Math.max(MIN_GENERATION_BYTES, heldByteCount)) {
+      isRotating = true;
+      replica
+          .host()
+          .syncLedger(
+              () -> {
+                writeEntries();
+                isRotating = false;
+                generation++;
+                generationByteCount = 0;
+                List<LogEntry> carried = streamCarriedEntries.get().toList();
+                replica.host().appendSignatures(LogEntry.encodeAll(carried), true);
+              });
+    }
+  }
+}
