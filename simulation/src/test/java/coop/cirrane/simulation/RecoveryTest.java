@@ -242,7 +242,7 @@ class RecoveryTest extends ClusterTest {
     // The crash falls between the journal's floor and its first vote.
     node.crash();
     node.getDisk().replace(node.getDisk().load().subList(0, 1));
-    node.getDisk().deleteClaims(); // They include that vote.
+    node.getDisk().deleteSignatures(); // They include that vote.
     cluster.getNode(1).pause(); // The node is needed, so it resumes from that journal.
 
     List<Message> proposals = new ArrayList<>();

@@ -94,7 +94,7 @@ class RestoredDiskTest extends ClusterTest {
   }
 
   @Test
-  void aNodeThatFollowsTheChainInRecoveryPrunesItsClaims() {
+  void aNodeThatFollowsTheChainInRecoveryPrunesItsSignatureLog() {
     start(createOptions(1, 4));
     SimulatedNode node = cluster.getNode(0);
     node.crash();
@@ -106,7 +106,7 @@ class RestoredDiskTest extends ClusterTest {
           client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME);
       cluster.getNode(1).execute(replica -> replica.submitProposal(proposal));
       cluster.advanceTime(Duration.ofMillis(500));
-      byteCounts.add(node.getDisk().countClaimBytes());
+      byteCounts.add(node.getDisk().countSignatureBytes());
     }
 
     assertFalse(node.isReady());

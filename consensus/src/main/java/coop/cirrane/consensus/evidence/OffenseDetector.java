@@ -50,7 +50,7 @@ public final class OffenseDetector {
   public OffenseDetector(ReplicaContext replica, Outbox outbox) {
     this.replica = replica;
     this.outbox = outbox;
-    log = new SignatureLog(replica);
+    log = new SignatureLog(replica, clock);
     votes = new VoteTable(replica, clock, log, outbox::addOwnEvidence, this::getCurrent);
     forwarder = new VoteForwarder(clock, log, votes, this::getCurrent);
     receiver = new VoteReceiver(replica, clock, log, votes, forwarder, this::getCurrent);

@@ -22,9 +22,13 @@ final class SignatureLog {
   /** The urgent writes that a node without load makes in the steps that request them. */
   private static final int MAX_BURST_COUNT = 32;
 
-  private static final long MIN_GENERATION_BYTES = 4 << 20;
+  /** A generation ends at this size within the retention period, and at the second one after it. */
+  private static final long MAX_GENERATION_BYTES = 4 << 20;
+
+  private static final long MIN_GENERATION_BYTES = 64 << 10;
 
   private final ReplicaContext replica;
+  private final RetentionClock clock;
   private final List<Supplier<@Nullable LogEntry>> unwrittenEntries = new ArrayList<>();
   private boolean isUrgent;
   private long writtenMs = ReplicaContext.NEVER_MS;
@@ -33,10 +37,12 @@ final class SignatureLog {
   private long burstRefilledMs = ReplicaContext.NEVER_MS;
 
   private long generation;
+  private long generationStartMs;
   private long generationByteCount;
   private boolean isRotating;
 
-  SignatureLog(ReplicaContext replica) {
+  SignatureLog(ReplicaContext replica, RetentionClock clock) {
+    this.clock = clock;
     this.replica = replica;
   }
 
@@ -99,12 +105,16 @@ final class SignatureLog {
   }
 
   /**
-   * Starts a generation once the current one has gained more than the {@code heldByteCount} that
-   * {@code streamCarriedEntries} may repeat. The rows that replace dropped entries are synced
-   * first.
+   * Starts a generation if the current one is old or large. Within the retention period it can
+   * reach the {@code heldByteCount} that {@code streamCarriedEntries} may repeat. The rows that
+   * replace dropped entries are synced first.
    */
   void rotateIfDue(long heldByteCount, Supplier<Stream<LogEntry>> streamCarriedEntries) {
-    if (!isRotating && generationByteCount > Math.max(MIN_GENERATION_BYTES, heldByteCount)) {
+    long maxByteCount =
+        clock.hasExpired(generationStartMs)
+            ? MIN_GENERATION_BYTES
+            : Math.max(MAX_GENERATION_BYTES, heldByteCount);
+    if (!isRotating && generationByteCount > maxByteCount) {
       isRotating = true;
       replica
           .host()
@@ -114,6 +124,7 @@ final class SignatureLog {
                 isRotating = false;
                 generation++;
                 generationByteCount = 0;
+                generationStartMs = clock.getTimeMs();
                 List<LogEntry> carried = streamCarriedEntries.get().toList();
                 replica.host().appendSignatures(LogEntry.encodeAll(carried), true);
               });

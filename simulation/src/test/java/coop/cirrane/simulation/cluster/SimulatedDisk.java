@@ -166,11 +166,11 @@ public final class SimulatedDisk implements SigningJournal {
     return history;
   }
 
-  public long countClaimBytes() {
+  public long countSignatureBytes() {
     return loadSignatures().stream().mapToLong(chunk -> chunk.length).sum();
   }
 
-  public void deleteClaims() {
+  public void deleteSignatures() {
     signatureChunks.clear();
 
     previousChunkCount = 0;
