@@ -223,8 +223,12 @@ final class AwaitingIndex {
   /** Returns the decided positions that wait for this node, not for the webhook or the operator. */
   int countLateBacklog() {
     return Arrays.stream(decidedCounts).sum()
-        - decidedCounts[State.ANSWER.ordinal()]
-        - decidedCounts[State.OPERATOR.ordinal()];
+        - countDecided(State.ANSWER)
+        - countDecided(State.OPERATOR);
+  }
+
+  int countDecided(State state) {
+    return decidedCounts[state.ordinal()];
   }
 
   int countOpen() {

@@ -97,7 +97,9 @@ final class DeferredBallots {
   }
 
   private boolean hasLateCapacity() {
-    return index.countLateBacklog() < MAX_LATE_BACKLOG && rules.findLoadError().isEmpty();
+    return index.countLateBacklog() < MAX_LATE_BACKLOG
+        && index.countDecided(State.ANSWER) < AwaitingIndex.MAX_RETAINED_LOAD
+        && rules.findLoadError().isEmpty();
   }
 
   private void addLoadedPage(BlankPositions blanks) {
@@ -106,22 +108,32 @@ final class DeferredBallots {
       return;
     }
     AwaitingPage page = index.addPage(blanks.page, blanks.positions);
-    if (!blanks.hasVerdictsOf(rules) || ledger.getTimeMs() - page.openedMs > MAX_FRESH_AGE_MS) {
+    if (!page.equals(blanks.page)
+        || page.openCount == 0
+        || ledger.getTimeMs() - page.openedMs > MAX_FRESH_AGE_MS) {
       addToBacklog(page);
       return;
     }
-    for (int position = 0; position < page.size(); position++) {
-      Verdict verdict = blanks.findVerdict(position);
-      if (verdict != null && page.getState(position) == State.RULES) {
-        ruleFailures.recordVerdict(rules, verdict, page.openedMs);
-        index.defer(page, position, verdict);
-      }
+    if (blanks.hasVerdictsOf(rules)) {
+      applyVerdicts(blanks);
+    } else {
+      page.unconditionalPositions.clear();
     }
     if (page.hasState(State.RULES)) {
       evaluatePage(page, state -> state == State.RULES);
     }
     if (page.hasState(State.WEBHOOK)) {
       webhook.orElseThrow().addCommitted(page);
+    }
+  }
+
+  private void applyVerdicts(BlankPositions blanks) {
+    for (int position = 0; position < blanks.page.size(); position++) {
+      Verdict verdict = blanks.findVerdict(position);
+      if (verdict != null && blanks.positions.get(position)) {
+        ruleFailures.recordVerdict(rules, verdict, blanks.page.openedMs);
+        index.defer(blanks.page, position, verdict);
+      }
     }
   }
 

@@ -851,6 +851,16 @@ class WebhookTest {
   }
 
   @Test
+  void aNewPageThatWasFinalBeforeTheReplicaAskedIsSentAtOnce() throws Exception {
+    for (int count = 1; count <= 2; count++) {
+      fixture.chain.openProposals(fixture.createProposals(1).getFirst());
+      fixture.askAgain();
+      fixture.runTasks();
+      assertEquals(count, fixture.engine.countWebhookRequests());
+    }
+  }
+
+  @Test
   void answerOnItsWayAtAnEpochChangeIsNotRequestedAgain() throws Exception {
     fixture.commitProposal();
     fixture.acceptedPageLimit = 0; // As between two epochs.
