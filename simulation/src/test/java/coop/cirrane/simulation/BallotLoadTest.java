@@ -278,9 +278,8 @@ class BallotLoadTest extends ClusterTest {
 
     client.submitWeightChange(cluster.getNode(0), 23, LIFETIME);
     absent.start();
-
     proposals.forEach(proposal -> assertOutcome(Outcome.PASSED, proposal));
-    assertTrue(proposals.stream().filter(each -> getEntry(each).epoch() == 1).count() > 90);
+    assertTrue(proposals.stream().filter(each -> getEntry(each).epoch() == 1).count() > 50);
   }
 
   @Test

@@ -49,6 +49,10 @@ class CastingRestartTest extends CastingClusterTest {
     assertRecorded(Choice.NO, node, proposals);
   }
 
+  static void restartWithAnotherPolicy() {
+    new CastingRestartTest().theJournalPrecedesThePolicy(Choice.YES);
+  }
+
   @Test
   void theJournalPrecedesAChoiceThatArrivesBeforeTheFence() {
     startCluster(7);

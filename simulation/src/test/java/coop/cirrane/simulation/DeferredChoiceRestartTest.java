@@ -72,7 +72,7 @@ class DeferredChoiceRestartTest extends ClusterTest {
     if (crashesInRecovery) {
       node.start();
       cluster.runUntil("the node is in epoch 1", TIMEOUT, () -> node.getStatus().epoch() == 1);
-      assertFalse(node.isReady());
+      assertFalse(node.isVoting());
       node.crash();
     }
     startNode();

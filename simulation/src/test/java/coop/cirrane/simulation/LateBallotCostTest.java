@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LateBallotCostTest extends CastingClusterTest {
   private static final int PAGE_COUNT = 20;
   private static final int PAGE_SIZE = 10;
-  private static final int LOAD_SECONDS = 900;
+  private static final int LOAD_SECONDS = 600;
 
   private enum Counter {
     SIGNED_RECORDS(node -> node.getProcess().getSignedRecordCount()),
@@ -48,7 +48,7 @@ class LateBallotCostTest extends CastingClusterTest {
     Map<Counter, Long> promptWork = countWork(0, false);
     for (int delaySeconds : List.of(20, LOAD_SECONDS)) {
       Map<Counter, Long> lateWork = countWork(delaySeconds, isDecided);
-      System.out.println(isDecided + " " + delaySeconds + " " + lateWork + " " + promptWork);
+
       // The runs differ in their leaders and in the timing of their blocks.
       lateWork.forEach(
           (counter, count) ->

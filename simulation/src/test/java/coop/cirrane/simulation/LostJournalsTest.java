@@ -151,7 +151,7 @@ class LostJournalsTest extends ClusterTest {
     getLostNodes().forEach(SimulatedNode::start);
     cluster.getNetwork().heal();
     advanceSeconds(30);
-    assertTrue(getLostNodes().stream().noneMatch(SimulatedNode::isReady));
+    assertTrue(getLostNodes().stream().noneMatch(SimulatedNode::isVoting));
 
     forceLostNodes();
     cluster.runUntilReady(RECOVERY_TIMEOUT);

@@ -50,12 +50,30 @@ public class PlantedFaultTest {
   private final PatchingClassLoader classLoader = new PatchingClassLoader();
 
   @Test
-  void countingBallotsOfAnOldEpochIsCaught() {
-    patch("ledger.state.BatchSummary", "carryInto", replaceBody(code -> code.aload(0).areturn()));
-    // A second guard: each node would stop at its own ballots, which its journal has in another
-    // epoch.
-    patch("consensus.recovery.JournalAudit", "checkBatch", replaceBody(CodeBuilder::return_));
+  void keepingTheWeightsOfAnOldEpochIsCaught() {
+    patch("ledger.page.PageTally", "adaptTo", replaceBody(code -> code.aload(0).areturn()));
     assertCaught("WRONG_OUTCOME");
+  }
+
+  @Test
+  void leavingAPageWithoutItsTurnIsCaught() {
+    patch("ledger.page.PageEditor", "needsTurn", returnConstant(false));
+    assertCaught("WRONG_OUTCOME");
+  }
+
+  @Test
+  void droppingTheChoicesOfAVoidRecordIsCaught() {
+    patch("consensus.casting.PendingRecords", "releaseRecord", replaceArgument("setSigned", true));
+    assertCaught("LOST_BALLOT");
+  }
+
+  @Test
+  void aSignerThatForgetsItsChoicesIsCaught() {
+    patch(
+        "consensus.ballotsigning.ChoiceHistory",
+        "getWord",
+        replaceBody(code -> code.lconst_0().lreturn()));
+    assertScenarioViolates("CHANGED_CHOICE", CastingRestartTest.class, "restartWithAnotherPolicy");
   }
 
   @Test
@@ -99,19 +117,15 @@ public class PlantedFaultTest {
   }
 
   @Test
-  void choosingAgainOnADecidedProposalAfterALostJournalIsCaught() {
-    patch("consensus.signing.SigningHistory", "coversAllEpochs", returnConstant(true));
-    assertChoiceChanges("loseJournal");
-  }
-
-  /** The random seeds find these faults too, but need a minute. */
-  private void assertChoiceChanges(String scenarioName) {
-    assertScenarioViolates("CHANGED_CHOICE", SingleChoiceTest.class, scenarioName);
+  void ignoringTheTallyAfterALostJournalIsCaught() {
+    patch("consensus.casting.PageChoices", "listBlankPositions", clearResult("getRecordedWord"));
+    patch("consensus.casting.PageChoices", "removeSettled", clearResult("getRecordedWord"));
+    assertScenarioViolates("CHANGED_CHOICE", SingleChoiceTest.class, "loseJournal");
   }
 
   @Test
   void lettingALeaderOmitALateNoIsCaught() {
-    patch("consensus.ballot.LateRecordPool", "isUseful", returnConstant(false));
+    patch("consensus.ordering.InputPipeline", "needsBlock", returnConstant(false));
     assertScenarioViolates("LOST_BALLOT", LateBallotTest.class, "censorLateRecord");
   }
 
@@ -131,6 +145,7 @@ public class PlantedFaultTest {
   @Test
   void votingWithoutVerifyingSignaturesIsCaught() {
     patch("ledger.execution.StateMachine", "verifySignatures", returnConstant(true));
+    patch("ledger.execution.StateMachine", "verifyParts", returnConstant(true));
     assertCaught("WRONG_OUTCOME", BehaviorKind.INVALID_BLOCKS);
   }
 
@@ -181,8 +196,8 @@ public class PlantedFaultTest {
   }
 
   @Test
-  void proposingAnUncheckedSumOfValidSharesIsCaught() {
-    patch("consensus.ballot.AggregateBuilder", "isValidRemainder", returnConstant(true));
+  void proposingAnUncheckedSumOfValidSignaturesIsCaught() {
+    patch("consensus.records.Aggregator", "createAggregates", replaceResult("verifyAll", true));
     assertCaught(
         "LOST_WINDOW|(PROPOSAL|EXPIRY)_DELAY|FALSE_ACCUSATION",
         Optional.of(BehaviorKind.CANCELLING_KEYS),
@@ -197,9 +212,10 @@ public class PlantedFaultTest {
   }
 
   @Test
-  void passingAfterTheDeadlineIsCaught() {
-    patch("ledger.execution.OutcomeEvaluator", "findOutcome", replaceResult("isVersion1", true));
-    assertCaught("LATE_PASS");
+  void countingABallotAfterTheDeadlineIsCaught() {
+    patch(
+        "ledger.page.PageLayout", "markUnexpired", prependCode(code -> code.lconst_0().lstore(1)));
+    assertCaught("WRONG_OUTCOME");
   }
 
   @Test
@@ -416,6 +432,26 @@ public class PlantedFaultTest {
       code.with(element);
       if (element instanceof InvokeInstruction call && call.name().equalsString(calleeName)) {
         code.pop().loadConstant(value ? 1 : 0);
+      }
+    };
+  }
+
+  /** Replaces the last argument, a boolean, of each call of a method. */
+  private static CodeTransform replaceArgument(String calleeName, boolean value) {
+    return (code, element) -> {
+      if (element instanceof InvokeInstruction call && call.name().equalsString(calleeName)) {
+        code.pop().loadConstant(value ? 1 : 0);
+      }
+      code.with(element);
+    };
+  }
+
+  /** Replaces the result of each call of a method that returns a long by 0. */
+  private static CodeTransform clearResult(String calleeName) {
+    return (code, element) -> {
+      code.with(element);
+      if (element instanceof InvokeInstruction call && call.name().equalsString(calleeName)) {
+        code.pop2().lconst_0();
       }
     };
   }

@@ -13,7 +13,6 @@ import coop.cirrane.consensus.protocol.Message.Vote;
 import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Outcome;
-import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.vote.Views;
@@ -146,27 +145,22 @@ class RecoveryTest extends ClusterTest {
     assertProposalPasses();
   }
 
-  /** Throws {@code CONFLICTING_SIGNATURES} if the leader forgets its block. */
+  /** Throws {@code CONFLICTING_SIGNATURES} if the leader forgets its block, the ledger's first. */
   private void proposeAroundPowerLoss() {
-    start(createOptions(1, 4));
-    SimulatedNode leader = cluster.getLeader();
+    create(createOptions(1, 4));
     // The power fails before the leader's vote, which its claim log would expose.
-    leader.setSignerDelayMs(80);
+    cluster.getNodes().forEach(node -> node.setSignerDelayMs(80));
     boolean[] hasProposed = {false};
     cluster
         .getNetwork()
         .setFilter(
             (_, _, message) -> {
               hasProposed[0] |= message instanceof Message.BlockProposal;
-              return false;
+              return !hasProposed[0];
             });
-    SignedProposal proposal =
-        client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME);
-    leader.execute(replica -> replica.submitProposal(proposal));
-    cluster.runUntil("the leader has sent a block", TIMEOUT, () -> hasProposed[0]);
-    cluster.getNodes().forEach(SimulatedNode::losePower);
-    cluster.getNetwork().heal();
     cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runUntil("the leader has sent a block", TIMEOUT, () -> hasProposed[0]);
+    cutPowerEverywhere();
     cluster.runUntilReady(TIMEOUT);
     assertProposalPasses();
   }
@@ -256,7 +250,7 @@ class RecoveryTest extends ClusterTest {
               return !carries(message, VoteKind.NULLIFY) || !(message instanceof Vote);
             });
     node.start();
-    cluster.runUntilReady(TIMEOUT);
+    cluster.runUntil("the node resumes", TIMEOUT, node::isVoting);
     SignedProposal proposal = submitProposal();
     advanceSeconds(5);
 
@@ -290,7 +284,7 @@ class RecoveryTest extends ClusterTest {
     submitProposal();
     advanceSeconds(30);
     assertEquals(height, getCommittedHeight());
-    assertFalse(cluster.getNode(1).isReady());
+    assertFalse(cluster.getNode(1).isVoting());
 
     cluster.getNode(0).start();
     cluster.runUntilReady(TIMEOUT);
@@ -308,7 +302,7 @@ class RecoveryTest extends ClusterTest {
     node.rollBackDisk(image);
     node.start();
     advanceSeconds(30);
-    assertFalse(node.isReady());
+    assertFalse(node.isVoting());
 
     cluster.getNode(0).start();
     cluster.runUntilReady(TIMEOUT);

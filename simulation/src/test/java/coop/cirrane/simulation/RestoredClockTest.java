@@ -58,7 +58,7 @@ class RestoredClockTest extends ClusterTest {
     advanceSeconds(60);
 
     assertEquals(Optional.empty(), client.findOutcome(rival));
-    assertFalse(restored.isReady());
+    assertFalse(restored.isVoting());
     assertTrue(restored.getDisk().load().contains(new JournalRecord.Stale()));
   }
 }

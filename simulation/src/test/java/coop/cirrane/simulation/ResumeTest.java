@@ -9,6 +9,7 @@ import coop.cirrane.consensus.protocol.Message.RecoveryReply;
 import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.evidence.SignedClaim;
+import coop.cirrane.core.range.Fence;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.ledger.Ledger;
@@ -124,7 +125,7 @@ class ResumeTest extends ClusterTest {
     delayHolderUntil(cluster.getWallTimeMs() + delayMs);
     victim.start();
     advanceSeconds(8);
-    assertFalse(victim.isReady());
+    assertFalse(victim.isVoting());
     assertVictimRejoins();
   }
 
@@ -139,8 +140,9 @@ class ResumeTest extends ClusterTest {
     long answerTimeMs = cluster.getWallTimeMs() + delayMs;
     delayHolderUntil(answerTimeMs);
     victim.start();
-    cluster.runUntil("the node resumes", Duration.ofMillis(5_100), victim::isReady);
-    cluster.runUntil("the node stops", Duration.ofMillis(delayMs + 1_000), () -> !victim.isReady());
+    cluster.runUntil("the node resumes", Duration.ofMillis(5_100), victim::isVoting);
+    cluster.runUntil(
+        "the node stops", Duration.ofMillis(delayMs + 1_000), () -> !victim.isVoting());
 
     assertTrue(cluster.getWallTimeMs() >= answerTimeMs);
     assertTrue(victim.getProcess().getReplica().findRecoveryStatus().isPresent());
@@ -173,7 +175,7 @@ class ResumeTest extends ClusterTest {
     advanceSeconds(10);
     victim.start();
     advanceSeconds(8);
-    assertFalse(victim.isReady());
+    assertFalse(victim.isVoting());
     assertVictimRejoins();
   }
 
@@ -254,6 +256,6 @@ class ResumeTest extends ClusterTest {
     cluster.getNodes().forEach(SimulatedNode::crash);
     cluster.getNodes().forEach(SimulatedNode::start);
     cluster.runUntilReady(Duration.ofSeconds(1));
-    assertEquals(height, getCommittedHeight());
+    assertEquals(7, listInputs(Fence.class, height).size());
   }
 }

@@ -49,12 +49,6 @@ class SingleChoiceTest extends ClusterTest {
     askedProposals.clear();
   }
 
-  static void restartAfterTwoEpochs() {
-    var test = new SingleChoiceTest();
-    test.passOneProposalOfAPage();
-    test.restartAfterEpochs(2);
-  }
-
   static void loseJournal() {
     var test = new SingleChoiceTest();
     test.passOneProposalOfAPage();
@@ -88,10 +82,7 @@ class SingleChoiceTest extends ClusterTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void aChoiceSurvivesEpochsAndARestart(int epochCount) {
-    restartAfterEpochs(epochCount);
-  }
 
-  private void restartAfterEpochs(int epochCount) {
     for (int count = 0; count < epochCount; count++) {
       changeEpoch();
     }

@@ -102,7 +102,7 @@ class SustainedFaultTest extends ClusterTest {
     start(createOptions(seed, 100).setConfig(Configs.create(true)));
     cluster.getNetwork().setConditions(new Network.Conditions(0, 0, 1, 700));
     assertProposalPasses();
-    long windowCount = cluster.getLeader().getStatus().nullifiedWindowCount();
+    long windowCount = countNullifiedWindows(cluster.getLeader());
     assertTrue(windowCount <= 5, "nullified windows: " + windowCount);
   }
 

@@ -96,7 +96,8 @@ class UpgradeTest extends CastingClusterTest {
     setChoice(Choice.NO, 1, 2);
     cluster.getNodes(0, 1, 2, 3, 4).forEach(SimulatedNode::start);
     advanceSeconds(20);
-    assertEquals(rulesVersion, getEpoch().rulesVersion());
+    // Version 1 ends with the first block of any later release.
+    assertEquals(Math.max(RulesVersion.SECOND, rulesVersion), getEpoch().rulesVersion());
 
     cluster.getNode(5).start();
     runUntilUpgraded();
@@ -217,7 +218,10 @@ class UpgradeTest extends CastingClusterTest {
     rotateLeaderUntil(leader -> !leader.isHonest());
     Ledger old =
         new StateMachine(
-            cluster.getGenesis(), cluster.getScheme(), faulty.getDisk().getStore(), rulesVersion);
+            cluster.getGenesis(),
+            cluster.getScheme(),
+            faulty.getDisk().getStore(),
+            getEpoch().rulesVersion());
     BlockBuilder builder =
         old.startBlock(
             old.getFinalizedState(), faulty.getStatus().view(), 0, cluster.getWallTimeMs());

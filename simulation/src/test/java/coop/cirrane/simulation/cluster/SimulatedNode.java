@@ -89,6 +89,11 @@ public final class SimulatedNode {
     return isStarted() && getStatus().phase() == ReplicaStatus.Phase.READY;
   }
 
+  /** Returns whether the node votes on blocks. It may still lack its fence. */
+  public boolean isVoting() {
+    return isStarted() && getStatus().phase().isVoting();
+  }
+
   public SimulatedProcess getProcess() {
     return requireNonNull(process, () -> this + " is not started");
   }

@@ -65,11 +65,14 @@ public final class SimulatorCommand {
               names = "--nodes",
               defaultValue = "7",
               description = "The node count, with --behavior.")
-          int nodeCount) {
+          int nodeCount,
+      @Option(names = "--upgrade", description = "Starts from a history of this rules version.")
+          Optional<Integer> rulesVersion) {
     RandomScenario scenario =
         kind.map(value -> new RandomScenario(seed, nodeCount, value))
             .orElseGet(() -> new RandomScenario(seed));
 
+    rulesVersion.ifPresent(scenario::startBeforeUpgrade);
     scenario.getOptions().setTraceSink(System.out::println);
     scenario.run();
   }

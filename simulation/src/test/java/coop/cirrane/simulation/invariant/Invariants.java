@@ -121,6 +121,11 @@ public final class Invariants {
     return pages.getProposal(number);
   }
 
+  /** Returns whether a page holds the proposal, and the upgrade has not found it decided. */
+  public boolean takesBallots(Digest proposalId) {
+    return pages.takesBallots(proposalId);
+  }
+
   public long getProposalNumber(Digest proposalId) {
     return pages.getNumber(proposalId);
   }

@@ -108,6 +108,11 @@ final class PageInvariant {
     return columns.get((int) number).signed;
   }
 
+  boolean takesBallots(Digest proposalId) {
+    return numbersById.containsKey(proposalId)
+        && columns.get(numbersById.get(proposalId)).takesBallots;
+  }
+
   long getNumber(Digest proposalId) {
     return requireNonNull(numbersById.get(proposalId), "no page holds the proposal");
   }

@@ -1,8 +1,11 @@
 package coop.cirrane.simulation.scenario;
 
 import coop.cirrane.consensus.host.ReplicaConfig;
+import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.block.UpgradeConsent;
 import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
@@ -246,10 +249,10 @@ public final class RandomScenario {
       DurableProofInvariant proofs =
           cluster.getInvariants().startProofChecks(DurableProofInvariant.BUSY_STORE_DELAY_MS);
       injectFaults(cluster, client);
-      cluster.runUntil(
-          "the ledger has the latest rules version",
-          RECOVERY_TIMEOUT,
-          () -> cluster.getInvariants().getEpoch().rulesVersion() == RulesVersion.LATEST);
+      if (isUpgrade) {
+        consentForByzantineNodes(cluster);
+      }
+      cluster.runUntilReady(RECOVERY_TIMEOUT);
       checkAcceptedChoicesAreRecorded(cluster);
       checkBallotsAreRecorded(cluster, client);
       checkLiveness(cluster, client);
@@ -260,6 +263,46 @@ public final class RandomScenario {
       cluster.getInvariants().checkConflictsAreProved();
     }
     return cluster;
+  }
+
+  /**
+   * The upgrade needs more weight than a commit, so the Byzantine nodes can have a veto. Then they
+   * stop, their operators consent, and the other nodes restart to forget whom they have ignored.
+   */
+  private static void consentForByzantineNodes(SimulatedCluster cluster) {
+    cluster.advanceTime(Duration.ofSeconds(10));
+    Invariants invariants = cluster.getInvariants();
+    Epoch epoch = invariants.getEpoch();
+    long honestWeight =
+        cluster.getActiveNodes().stream()
+            .mapToLong(node -> epoch.snapshot().getWeight(epoch.snapshot().indexOf(node.getId())))
+            .sum();
+    if (epoch.rulesVersion() == RulesVersion.LATEST
+        || honestWeight >= UpgradeConsent.getRequiredWeight(epoch)) {
+      return;
+    }
+    List<SimulatedNode> byzantineNodes =
+        cluster.getNodes().stream().filter(node -> !node.isHonest()).toList();
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    cluster.getHonestNodes().forEach(SimulatedNode::start);
+    cluster.runUntil(
+        "the upgrade",
+        RECOVERY_TIMEOUT,
+        () -> {
+          Epoch current = invariants.getEpoch();
+          for (SimulatedNode sender : byzantineNodes) {
+            Message consent =
+                new Message.Consent(
+                    current.number(),
+                    sender.getKeys().bls().sign(UpgradeConsent.toSignedBytes(current.id())));
+            cluster
+                .getHonestNodes()
+                .forEach(
+                    node -> node.execute(replica -> replica.onMessage(sender.getId(), consent)));
+          }
+          return current.rulesVersion() == RulesVersion.LATEST;
+        });
+    byzantineNodes.forEach(SimulatedNode::start);
   }
 
   /** No policy repeats a choice meanwhile, so a node that drops one cannot hide it. */
@@ -287,7 +330,7 @@ public final class RandomScenario {
           return client.getProposals().stream()
               .filter(
                   signed ->
-                      invariants.isOpened(signed.id())
+                      invariants.takesBallots(signed.id())
                           && signed.proposal().deadlineMs() >= cluster.getWallTimeMs())
               .allMatch(
                   signed ->
