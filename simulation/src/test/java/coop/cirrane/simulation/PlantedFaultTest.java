@@ -109,9 +109,22 @@ public class PlantedFaultTest {
   void aMissingJournalSyncIsCaught() {
     patch("simulation.cluster.SimulatedDisk", "syncJournal", replaceBody(CodeBuilder::return_));
     assertScenarioViolates("CONFLICTING_SIGNATURES", RecoveryTest.class, "losePowerAfterProposing");
+  }
+
+  /** Peers expose a journal that has lost many votes, so this one loses only its last record. */
+  @Test
+  void releasingASignatureBeforeItsSyncIsCaught() {
+    patch(
+        "simulation.cluster.SimulatedDisk",
+        "syncJournal",
+        (code, element) -> {
+          code.with(element);
+          if (element instanceof InvokeInstruction call && call.name().equalsString("size")) {
+            code.iconst_1().isub();
+          }
+        });
     long seed =
-        assertCaught(
-            "CONFLICTING_SIGNATURES|CHANGED_CHOICE|FORK|STALE_READ", Optional.empty(), NODE_COUNT);
+        assertCaught("CONFLICTING_SIGNATURES|FORK|STALE_READ", Optional.empty(), NODE_COUNT);
     // Without the planted fault, that seed must violate nothing.
     new RandomScenario(seed).run();
   }

@@ -284,6 +284,7 @@ public final class RandomScenario {
     List<SimulatedNode> byzantineNodes =
         cluster.getNodes().stream().filter(node -> !node.isHonest()).toList();
     cluster.getNodes().forEach(SimulatedNode::crash);
+    cluster.advanceTime(Duration.ofSeconds(5)); // Their last messages arrive.
     cluster.getHonestNodes().forEach(SimulatedNode::start);
     cluster.runUntil(
         "the upgrade",

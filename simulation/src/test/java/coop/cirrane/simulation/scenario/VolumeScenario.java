@@ -91,6 +91,8 @@ public final class VolumeScenario {
   /** Draws each incident from {@code incidents}. */
   public void run(Incident... incidents) {
     cluster.getNodes().forEach(SimulatedNode::wipeDisk);
+    // A first loss of a disk precedes the first fences, so that a node can miss every block.
+    cluster.getNetwork().setFilter((_, _, message) -> !(message instanceof Message.BlockProposal));
     for (SimulatedNode node : cluster.getNodes()) {
       node.start();
       node.execute(Replica::allowFirstStart);
@@ -98,11 +100,20 @@ public final class VolumeScenario {
     Incident incident = null;
     // A node that has resumed after a rollback counts as faulty, which leaves no margin.
     for (int count = 0; count < INCIDENT_COUNT && incident != Incident.ROLLBACK; count++) {
-      cluster.runUntilReady(TIMEOUT);
-      advanceSeconds(1); // A new journal reaches the disk just after its node is ready.
+      incident = incidents[random.nextInt(incidents.length)];
+      if (count == 0 && incident == Incident.LOST_VOLUME) {
+        cluster.runUntil(
+            "all nodes vote",
+            TIMEOUT,
+            () -> cluster.getNodes().stream().allMatch(SimulatedNode::isVoting));
+      } else {
+        cluster.getNetwork().heal();
+        cluster.runUntilReady(TIMEOUT);
+      }
+      // A new journal reaches the disk just after its node is ready to vote.
+      cluster.advanceTime(Duration.ofMillis(50));
       List<SimulatedNode> honestNodes = new ArrayList<>(cluster.getHonestNodes());
       Collections.shuffle(honestNodes, random);
-      incident = incidents[random.nextInt(incidents.length)];
       String description = "starts " + incident;
       cluster.getTrace().log("scenario", () -> description);
       switch (incident) {
@@ -130,6 +141,7 @@ public final class VolumeScenario {
     SimulatedDisk backup = node.getDisk().copy();
     SimulatedDisk oldImage = faultyNode.getDisk().copy();
     laggingNode.crash();
+    cluster.getNetwork().heal();
     if (random.nextBoolean()) {
       long epochNumber = cluster.getInvariants().getEpoch().number();
       int weight = cluster.getInvariants().getEpoch().snapshot().getWeight(0);
