@@ -31,7 +31,7 @@ public final class ClientSession implements AutoCloseable {
   private final Duration timeout;
   private final Supplier<Duration> remainingTime;
 
-  /** Verified transitions from genesis, which the receipts of one command share. */
+  /** Verified transitions from the trusted epoch, which the receipts of one command share. */
   private List<EpochTransition> transitions = List.of();
 
   private @Nullable Epoch currentEpoch;
@@ -42,13 +42,20 @@ public final class ClientSession implements AutoCloseable {
 
   /** See {@link Freshness#allowsStale}. */
   public ClientSession(ConnectionOptions options, boolean allowsStale) throws IOException {
+    this(
+        options,
+        allowsStale,
+        new ReceiptVerifier(NativeSignatureScheme.INSTANCE, options.readGenesis()));
+  }
+
+  public ClientSession(ConnectionOptions options, boolean allowsStale, ReceiptVerifier verifier) {
     Freshness freshness = options.getFreshness(allowsStale);
     List<URI> nodeUrls = options.getNodeUrls();
     timeout = options.getTimeout();
-    Genesis genesis = options.readGenesis();
+
     context =
         new ClientContext(
-            new ReceiptVerifier(NativeSignatureScheme.INSTANCE, genesis),
+            verifier,
             1,
             Math.min(4, Runtime.getRuntime().availableProcessors()),
             options.findCaFile().orElse(null));
@@ -129,17 +136,19 @@ public final class ClientSession implements AutoCloseable {
     }
   }
 
-  /** Returns the receipt with all transitions since genesis, as a file needs them. */
+  /** Returns the receipt with all transitions since the trusted epoch, as a file needs them. */
   public Receipt makeSelfContained(VerifiedReceipt verified, Duration callTimeout) {
     Receipt receipt = verified.toReceipt();
-    int epoch = Math.toIntExact(receipt.head().header().epoch());
-    if (receipt.transitions().size() == epoch) {
+    long trustedEpoch = getVerifier().getTrustedEpochNumber();
+    if (receipt.getFirstEpoch() <= trustedEpoch) {
       return receipt;
     }
-    if (transitions.size() < epoch) {
-      transitions = await(client.getTransitions(epoch, callTimeout));
+    long headEpoch = receipt.head().header().epoch();
+    int count = Math.toIntExact(headEpoch - trustedEpoch);
+    if (transitions.size() < count) {
+      transitions = await(client.getTransitions(trustedEpoch, headEpoch, callTimeout));
     }
-    return receipt.withTransitions(transitions.subList(0, epoch));
+    return receipt.withTransitions(transitions.subList(0, count));
   }
 
   @Override

@@ -374,9 +374,15 @@ public final class CirraneClient implements AutoCloseable {
 
   /** Returns the transitions from genesis to the epoch {@code number}. */
   public CompletableFuture<List<EpochTransition>> getTransitions(long number, Duration timeout) {
-    return number == 0
+    return getTransitions(0, number, timeout);
+  }
+
+  /** Returns the transitions from {@code firstNumber}, an epoch that the verifier knows. */
+  public CompletableFuture<List<EpochTransition>> getTransitions(
+      long firstNumber, long number, Duration timeout) {
+    return number == firstNumber
         ? CompletableFuture.completedFuture(List.of())
-        : getEpochResponse(number, 0, timeout, (response, _) -> response.transitions());
+        : getEpochResponse(number, firstNumber, timeout, (response, _) -> response.transitions());
   }
 
   private <T> CompletableFuture<T> getEpochResponse(

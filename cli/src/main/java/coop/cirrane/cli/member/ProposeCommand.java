@@ -3,6 +3,7 @@ package coop.cirrane.cli.member;
 import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.ConnectionOptions;
 import coop.cirrane.cli.Output;
+import coop.cirrane.cli.proof.TrustOptions;
 import coop.cirrane.cli.table.Row;
 import coop.cirrane.cli.weights.DominanceOptions;
 import coop.cirrane.core.proposal.Proposal;
@@ -22,6 +23,7 @@ import picocli.CommandLine.Option;
 public final class ProposeCommand implements Callable<Integer> {
   @Mixin private Output output;
   @Mixin private ConnectionOptions connection;
+  @Mixin private TrustOptions trust;
   @Mixin private ProposalOptions proposalOptions;
   @Mixin private SubmitOptions submitOptions;
   @Mixin private DominanceOptions dominance;
@@ -34,7 +36,7 @@ public final class ProposeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     MemberKey memberKey = proposalOptions.readMemberKey();
-    try (ClientSession session = new ClientSession(connection)) {
+    try (ClientSession session = trust.openSession(connection)) {
       if (!isDryRun) {
         session.getClient().connect(); // The handshake overlaps with the signing.
       }

@@ -9,6 +9,7 @@ import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.OutputFileConverter;
 import coop.cirrane.cli.proof.HeadFiles;
+import coop.cirrane.cli.proof.TrustOptions;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Outcome;
@@ -33,6 +34,7 @@ import picocli.CommandLine.Parameters;
 public final class ReceiptCommand implements Callable<Integer> {
   @Mixin private Output output;
   @Mixin private ConnectionOptions connection;
+  @Mixin private TrustOptions trust;
 
   @Parameters(paramLabel = "PROPOSAL_ID")
   private String proposalIdText;
@@ -60,7 +62,7 @@ public final class ReceiptCommand implements Callable<Integer> {
     Digest proposalId = Digest.parseHex("PROPOSAL_ID", proposalIdText);
     checkArgument(!savesLateBallots || outputFile != null, "--late-ballots requires --output");
     Head head = headFile == null ? null : HeadFiles.read(headFile).head();
-    try (ClientSession session = new ClientSession(connection)) {
+    try (ClientSession session = trust.openSession(connection)) {
       VerifiedReceipt receipt =
           session.call(
               (client, timeout) -> {

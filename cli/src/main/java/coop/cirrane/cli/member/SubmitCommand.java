@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.ConnectionOptions;
 import coop.cirrane.cli.Output;
+import coop.cirrane.cli.proof.TrustOptions;
 import coop.cirrane.cli.table.JsonLines;
 import coop.cirrane.cli.table.Row;
 import coop.cirrane.core.api.ApiLimits;
@@ -30,6 +31,7 @@ import picocli.CommandLine.Parameters;
 public final class SubmitCommand implements Callable<Integer> {
   @Mixin private Output output;
   @Mixin private ConnectionOptions connection;
+  @Mixin private TrustOptions trust;
   @Mixin private SubmitOptions submitOptions;
 
   @Parameters(paramLabel = "FILE")
@@ -37,7 +39,7 @@ public final class SubmitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (ClientSession session = new ClientSession(connection)) {
+    try (ClientSession session = trust.openSession(connection)) {
       List<Row<SignedProposal>> rows =
           JsonLines.readRows(
               file, output, object -> Json.MAPPER.convertValue(object, SignedProposal.class));

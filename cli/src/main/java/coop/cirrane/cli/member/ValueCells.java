@@ -43,8 +43,17 @@ final class ValueCells {
           "[0-9]{1,2}[-./\\h]{1,2}[\\p{L}\\p{M}]+[-./\\h]{1,2}[0-9]{2,4}"
               + "|\\p{L}\\p{Ll}{2}(-|\\p{Ll}*\\.[-\\h]?)[0-9]{2}");
 
-  /** Spreadsheets write TRUE and FALSE in capitals, in the language of their user. */
-  private static final Pattern UPPER_CASE_WORD = Pattern.compile("[\\p{Lu}\\p{M}]{4,}+");
+  /**
+   * Programs write booleans and absent values in capitals or in title case, in the language of
+   * their user: WAHR, Wahr and None.
+   */
+  private static final Pattern CAPITALIZED_WORD =
+      Pattern.compile("[\\p{Lu}\\p{M}]{4,}+|\\p{Lu}[\\p{Ll}\\p{M}]{3,}+");
+
+  /** A currency's name before an amount: any word before decimals, or one with a capital. */
+  private static final Pattern WORD_AND_AMOUNT =
+      Pattern.compile(
+          "[\\p{L}\\p{M}]++\\h-?[0-9]++([.,][0-9]++)++|\\p{Lu}[\\p{L}\\p{M}]++\\h-?[0-9]++");
 
   /** How a spreadsheet writes a large number, with only the digits that it displays. */
   private static final Pattern SPREADSHEET_EXPONENT =
@@ -147,12 +156,12 @@ final class ValueCells {
         "value \"%s\" looks like a mistyped number, a number with a unit or a placeholder; write a plain number such as 1234.5, or put text in double quotes",
         cell);
     checkArgument(
-        !NumberSubstitutes.isSubstitute(cell),
+        !NumberSubstitutes.isSubstitute(cell) && !WORD_AND_AMOUNT.matcher(cell).matches(),
         "value \"%s\" looks like a placeholder, a price or a date; write a plain number such as 1234.5, or put text in double quotes",
         cell);
     checkArgument(
-        !UPPER_CASE_WORD.matcher(cell).matches(),
-        "value \"%s\" can be a localized boolean; write true or false, or put text in double quotes",
+        !CAPITALIZED_WORD.matcher(cell).matches(),
+        "value \"%s\" can be a localized boolean or a placeholder; write true, false or null, or put text in double quotes",
         cell);
     return Json.MAPPER.getNodeFactory().textNode(cell).toString();
   }

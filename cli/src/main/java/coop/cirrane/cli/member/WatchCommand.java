@@ -8,6 +8,7 @@ import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.ConnectionOptions;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
+import coop.cirrane.cli.proof.TrustOptions;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.EntryQuery;
 import coop.cirrane.core.api.ApiException;
@@ -35,6 +36,7 @@ public final class WatchCommand implements Callable<Integer> {
 
   @Mixin private Output output;
   @Mixin private ConnectionOptions connection;
+  @Mixin private TrustOptions trust;
   @Mixin private FilterOptions filterOptions;
 
   @Option(
@@ -55,7 +57,7 @@ public final class WatchCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     checkArgument(maxCount >= 1, "--count must be >= 1, got %s", maxCount);
     checkArgument(fromIndex == null || fromIndex >= 0, "--from must be >= 0, got %s", fromIndex);
-    try (ClientSession session = new ClientSession(connection)) {
+    try (ClientSession session = trust.openSession(connection)) {
       EntryQuery filter = filterOptions.toQuery(session);
       long nextIndex =
           fromIndex != null ? fromIndex : session.call(CirraneClient::getHead).ledgerSize();

@@ -20,10 +20,8 @@ import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
-import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.NodeInfo;
-import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.json.HeadDocuments;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.reads.SavedRead;
@@ -116,18 +114,7 @@ public final class VerifyCommand implements Callable<Integer> {
           "For a head or a receipt that lacks transitions: any proof of its epoch or a later one.")
   private @Nullable Path transitionsFile;
 
-  @Option(
-      names = "--trusted-head",
-      paramLabel = "FILE",
-      description =
-          "A head that you trust. Keys that were retired before its epoch are not relied on: what rests on them gets no verdict, and their late ballots are omitted.")
-  private @Nullable Path trustedHeadFile;
-
-  @Option(
-      names = "--snapshot",
-      paramLabel = "FILE",
-      description = "The snapshot of the trusted head. FILE may then omit the earlier transitions.")
-  private @Nullable Path snapshotFile;
+  @Mixin private TrustOptions trust;
 
   @Option(
       names = "--save-snapshot",
@@ -147,8 +134,7 @@ public final class VerifyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    checkArgument(
-        snapshotFile == null || trustedHeadFile != null, "--snapshot requires --trusted-head");
+    trust.checkArguments();
     checkArgument(consistencyFile == null || headFile != null, "--consistency requires --head");
     Genesis genesis = genesisOption.readGenesis();
     JsonNode document = ProofFiles.readTree(file);
@@ -407,22 +393,7 @@ public final class VerifyCommand implements Callable<Integer> {
 
   private ReceiptVerifier createVerifier(Genesis genesis, List<EpochTransition> transitions)
       throws IOException {
-    ReceiptVerifier genesisVerifier = new ReceiptVerifier(NativeSignatureScheme.INSTANCE, genesis);
-    if (trustedHeadFile == null) {
-      return genesisVerifier;
-    }
-    EpochChain trusted = HeadFiles.read(trustedHeadFile);
-    Head head = trusted.head();
-    Snapshot snapshot =
-        snapshotFile != null
-            ? ProofFiles.read(snapshotFile, Snapshot.class)
-            : genesisVerifier
-                .verifyTransitions(sharedTransitions.getTransitionsTo(trusted, transitions))
-                .snapshot();
-    ReceiptVerifier verifier =
-        new ReceiptVerifier(NativeSignatureScheme.INSTANCE, new Epoch(genesis, snapshot));
-    verifier.verifyHead(head, List.of());
-    return verifier;
+    return trust.createVerifier(genesis, sharedTransitions, transitions);
   }
 
   /** Drops the transitions that lead to a trusted epoch, unless the proved fact is older. */

@@ -16,8 +16,9 @@ import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.receipt.Bundle;
+import coop.cirrane.core.receipt.BundleReader;
 import coop.cirrane.core.receipt.Receipt;
-import coop.cirrane.core.receipt.ReceiptBundle;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.ledger.TestNetwork;
@@ -124,7 +125,7 @@ class LongEpochChainTest {
     }
   }
 
-  private static ReceiptBundle receiveBundle(
+  private static Bundle receiveBundle(
       WebSocket.Builder builder, ApiCluster cluster, SignedProposal proposal) {
     CompletableFuture<byte[]> bundleBytes = new CompletableFuture<>();
     ByteWriter[] message = {new ByteWriter()};
@@ -152,7 +153,7 @@ class LongEpochChainTest {
         .sendBinary(
             ByteBuffer.wrap(new StreamFrame.Subscribe(0, List.of(proposal.id())).encode()), true)
         .join();
-    return ByteReader.decode(
-        bundleBytes.orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS).join(), ReceiptBundle::read);
+    return new BundleReader()
+        .readBundle(bundleBytes.orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS).join());
   }
 }
