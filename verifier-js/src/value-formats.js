@@ -29,6 +29,7 @@ import { hashLeaf } from "./merkle.js";
  */
 
 export const PAGE_BYTES = 256 << 10;
+export const MAX_SCHEDULED_COUNT = 99;
 const MAX_LIMIT = 1000;
 
 const HASH = defineHex(32);
@@ -47,6 +48,8 @@ const VERSION_FIELDS = {
 const KEY_VERSION = defineRecord(VERSION_FIELDS);
 export const PERIOD = defineRecord({ ...VERSION_FIELDS, end_ms: I64 });
 
+const EARLIER = defineRecord({ index: COUNT, ...VERSION_FIELDS, end_ms: I64, path: PATH, value: VALUE });
+
 const LEAF = defineRecord({
   ...KEY_FIELDS,
   ...VERSION_FIELDS,
@@ -54,7 +57,8 @@ const LEAF = defineRecord({
   earlier_count: COUNT,
   earlier_root: defineAbsent(HASH),
   value: VALUE,
-  earlier: defineAbsent(defineRecord({ index: COUNT, ...VERSION_FIELDS, end_ms: I64, path: PATH, value: VALUE })),
+  earlier: defineAbsent(EARLIER),
+  scheduled: defineAbsent(defineList(EARLIER, MAX_SCHEDULED_COUNT)),
 });
 
 const QUERY = defineUnion({
@@ -65,6 +69,7 @@ const QUERY = defineUnion({
     from: defineAbsent(defineRecord(KEY_FIELDS)),
     limit: LIMIT,
     time_ms: defineAbsent(I64),
+    schedules: defineAbsent(BOOLEAN),
   }),
   history: defineRecord({
     kind: defineEnum(["history"]),

@@ -4,12 +4,13 @@ import { checkFormat, checkProof } from "./errors.js";
 import { ENTRY, hashHex } from "./formats.js";
 import { computeRoot } from "./merkle.js";
 import { computeProposalId, encodeProposal, listChanges, listKeyVersions } from "./proposal.js";
-import { encodeMapKey, hashKeyLeaf, PAGE_BYTES, PERIOD } from "./value-formats.js";
+import { encodeMapKey, hashKeyLeaf, MAX_SCHEDULED_COUNT, PAGE_BYTES, PERIOD } from "./value-formats.js";
 
 /** @import { KeyVersion, Leaf, ValueKey, ValueProof } from "./value-formats.js" */
 
 const MAX_DEPTH = 32;
 const MAX_CHILD_COUNT = 3;
+const SCHEDULED_OVERHEAD_BYTES = 1024;
 const UNNEEDED_LEAVES = "the proof has leaves that the query does not need";
 
 /**
@@ -111,16 +112,17 @@ function checkEnd({ leaves, after }, index, lowerBound) {
 }
 
 /** @param {Leaf} leaf */
-function checkNoValues({ value, earlier }) {
-  checkProof(value === undefined && !earlier, "a leaf has values that the query does not need");
+function checkNoValues({ value, earlier, scheduled = [] }) {
+  const hasValues = value !== undefined || earlier || scheduled.length > 0;
+  checkProof(!hasValues, "a leaf has values that the query does not need");
 }
 
 /**
  * @param {ValueProof} proof
- * @param {{prefix?: ValueKey, from?: ValueKey, limit: number}} query
+ * @param {{prefix?: ValueKey, from?: ValueKey, limit: number, schedules?: boolean}} query
  * @param {number} timeMs
  */
-function verifyKeys(proof, { prefix, from, limit }, timeMs) {
+function verifyKeys(proof, { prefix, from, limit, schedules = false }, timeMs) {
   const prefixHex = prefix ? encodeMapKey(prefix) : "";
   const lowerBound = from ? encodeMapKey(from) : prefixHex;
   checkFormat(lowerBound.startsWith(prefixHex), "from must have the type and prefix");
@@ -132,10 +134,13 @@ function verifyKeys(proof, { prefix, from, limit }, timeMs) {
   let index = firstIndex;
   for (let byteCount = 0; matches(leaves[index]) && index - firstIndex < limit && byteCount < PAGE_BYTES; index++) {
     byteCount += encodeUtf8((leaves[index].value ?? "") + (leaves[index].earlier?.value ?? "")).length;
+    for (const { value } of leaves[index].scheduled ?? []) {
+      byteCount += SCHEDULED_OVERHEAD_BYTES + encodeUtf8(value ?? "").length;
+    }
   }
   checkEnd(proof, index, lowerBound);
   return {
-    keys: leaves.slice(firstIndex, index).map((leaf) => verifyState(leaf, timeMs, true)),
+    keys: leaves.slice(firstIndex, index).map((leaf) => verifyState(leaf, timeMs, true, schedules)),
     next_key: matches(leaves[index]) ? { type: leaves[index].type, key: leaves[index].key } : null,
   };
 }
@@ -149,8 +154,9 @@ function getStartMs({ effective_ms, changed_ms }) {
  * @param {Leaf} leaf
  * @param {number} timeMs
  * @param {boolean} needsLatestValue
+ * @param {boolean} needsSchedule
  */
-function verifyState(leaf, timeMs, needsLatestValue) {
+function verifyState(leaf, timeMs, needsLatestValue, needsSchedule = false) {
   const hasLatestStarted = getStartMs(leaf) <= timeMs;
   const latest = verifyValue(leaf, hasLatestStarted || needsLatestValue);
   checkProof(
@@ -159,19 +165,51 @@ function verifyState(leaf, timeMs, needsLatestValue) {
   );
   const in_force = hasLatestStarted ? latest : verifyEarlier(leaf, timeMs);
   const status = in_force ? "in_force" : leaf.has_unknown_versions ? "unknown" : "not_yet_in_force";
-  return { type: leaf.type, key: leaf.key, status, in_force, latest };
+  const firstIndex = !in_force ? 0 : leaf.earlier ? leaf.earlier.index + 1 : leaf.earlier_count;
+  const laterCount = leaf.earlier_count - firstIndex;
+  const scheduled = verifySchedule(leaf, firstIndex, needsSchedule ? Math.min(laterCount, MAX_SCHEDULED_COUNT) : 0);
+  const state = { type: leaf.type, key: leaf.key, status, in_force, latest };
+  const is_schedule_complete = scheduled.length === laterCount && status !== "unknown";
+  return needsSchedule ? { ...state, scheduled, is_schedule_complete } : state;
+}
+
+/**
+ * @param {Leaf} leaf
+ * @param {number} firstIndex
+ * @param {number} expectedCount
+ */
+function verifySchedule(leaf, firstIndex, expectedCount) {
+  const { scheduled = [] } = leaf;
+  checkProof(
+    scheduled.length === expectedCount,
+    `a leaf has ${scheduled.length} scheduled versions, expected ${expectedCount}`,
+  );
+  return scheduled.map((item, offset) => {
+    checkProof(item.index === firstIndex + offset, "the scheduled versions are not consecutive");
+    checkPeriod(leaf, item);
+    return verifyValue(item, true);
+  });
+}
+
+/**
+ * @param {Leaf} leaf
+ * @param {NonNullable<Leaf["earlier"]>} earlier
+ */
+function checkPeriod({ earlier_count, earlier_root }, earlier) {
+  checkProof(
+    computeRoot("earlier.path", PERIOD.encode(earlier), earlier.index, earlier_count, earlier.path) === earlier_root,
+    `version ${earlier.version} does not lead to the earlier_root`,
+  );
 }
 
 /**
  * @param {Leaf} leaf
  * @param {number} timeMs
  */
-function verifyEarlier({ earlier, earlier_count, earlier_root }, timeMs) {
+function verifyEarlier(leaf, timeMs) {
+  const { earlier } = leaf;
   if (!earlier) return null;
-  checkProof(
-    computeRoot("earlier.path", PERIOD.encode(earlier), earlier.index, earlier_count, earlier.path) === earlier_root,
-    `version ${earlier.version} does not lead to the earlier_root`,
-  );
+  checkPeriod(leaf, earlier);
   const hasStarted = getStartMs(earlier) <= timeMs;
   checkProof(
     timeMs < earlier.end_ms && (hasStarted || earlier.index === 0),

@@ -1,5 +1,8 @@
 package coop.cirrane.client;
 
+
+
+
 import com.google.common.base.Throwables;
 import coop.cirrane.client.Confirmation.RefusalRule;
 import coop.cirrane.core.api.ApiError;
@@ -139,6 +142,9 @@ final class RequestExecutor {
 
     /** The nodes whose last attempt gave no valid answer, not even an error. */
     private final Set<URI> unreachableNodes = new HashSet<>();
+
+    /** The nodes that have called the request malformed. */
+    private final Set<URI> refusingNodes = new HashSet<>();
 
     /** The nodes whose answer has begun to arrive, and is not verified yet. */
     private final Set<URI> answeringNodes = new HashSet<>();
@@ -359,6 +365,8 @@ final class RequestExecutor {
         applyError(node, error);
       } else if (rule == RefusalRule.CONFIRM) {
         applyReport(new Reports.Refusal<>(node, error));
+      } else if (error.code() == ErrorCode.BAD_REQUEST && isLastToRefuse(node)) {
+        fail(error);
       } else {
         applyError(
             node,
@@ -366,6 +374,12 @@ final class RequestExecutor {
                 ErrorCode.UNAVAILABLE,
                 node + " denies what a verified head proves: " + error.message()));
       }
+    }
+
+    /** A request that no reachable node accepts is the caller's error, such as another genesis. */
+    private boolean isLastToRefuse(URI node) {
+      refusingNodes.add(node);
+      return nodes.stream().allMatch(other -> refusingNodes.contains(other) || unreachableNodes.contains(other));
     }
 
     private void applyError(URI node, ApiError error) {

@@ -1,5 +1,7 @@
 package coop.cirrane.core.reads;
 
+
+
 import static coop.cirrane.core.receipt.VerificationException.check;
 
 import com.google.common.collect.AbstractIterator;

@@ -207,7 +207,7 @@ class ClientTest {
     assertRefused(
         (target, _) -> cluster.get(0, target.replace("altered", "other")).body(),
         each -> each.getValue(ProposalType.DISPATCH_RULE, "altered", TIMEOUT),
-        "/v1/values");
+        "/v1/proofs/value");
     assertRefused(
         (_, body) -> body.replaceFirst("\"passed\"", "\"rejected\""),
         each -> each.listEntries(range, TIMEOUT),
@@ -260,15 +260,15 @@ class ClientTest {
     BiFunction<String, String, String> readScheduledValue =
         (_, _) ->
             cluster
-                .get(0, "/v1/values?type=dispatch_rule&key=dated&at_ms=" + future.toEpochMilli())
+                .get(0, "/v1/proofs/value?type=dispatch_rule&key=dated&time_ms=" + future.toEpochMilli())
                 .body();
     EntryQuery query = EntryQuery.forRange(first.index(), 2);
 
-    assertRefused(readScheduledValue, each -> each.getValue(type, "dated", TIMEOUT), "/v1/values");
+    assertRefused(readScheduledValue, each -> each.getValue(type, "dated", TIMEOUT), "/v1/proofs/value");
     assertRefused(
         readScheduledValue,
         each -> each.getValueAt(type, "dated", future.minusMillis(1), TIMEOUT),
-        "/v1/values");
+        "/v1/proofs/value");
     assertRefused(
         (_, _) -> cluster.get(0, "/v1/entries?from=" + first.index()).body(),
         each -> each.listEntries(query.withPeriod(new TimeRange(0, first.timestampMs())), TIMEOUT),

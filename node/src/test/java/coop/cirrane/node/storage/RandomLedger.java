@@ -118,11 +118,23 @@ public final class RandomLedger {
       legacy.vote(openingHash, "yy-", 0, 1, 2);
       legacy.vote(openingHash, "y--", 3, 4);
     }
+    EngineChain chain = upgradeChain(legacy);
+    chain.commitFences(chain.listNodeIndexes());
+    chain.vote(0, "-yy-ny-yy", 0, 1, 2, 3, 4);
+    RandomLedger ledger = new RandomLedger(seed, chain);
+    proposals.forEach(proposal -> ledger.proposalsById.put(proposal.id(), proposal));
+    ledger.addBlocks(blockCount);
+    return ledger;
+  }
+
+  /** Commits the upgrade and the first block of version 4. */
+  public static EngineChain upgradeChain(TestChain legacy) {
+    TestNetwork network = legacy.network();
     StateMachine machine = createMachine(network, legacy.store());
     LedgerState state = machine.getFinalizedState();
     Attestation.Aggregate consent =
         network.attestAggregate(
-            state.epoch(), UpgradeConsent.toSignedBytes(state.epoch().id()), 0, 1, 2, 3, 4, 5, 6);
+            state.epoch(), UpgradeConsent.toSignedBytes(state.epoch().id()), IntStream.range(0, state.epoch().snapshot().nodes().size()).toArray());
     ExecutedBlock boundary =
         machine.buildUpgrade(
             state,
@@ -134,12 +146,12 @@ public final class RandomLedger {
         boundary, Optional.of(network.signHead(state.epoch(), boundary.block().header())));
     EngineChain chain = new EngineChain(network, (InMemoryLedgerStore) legacy.store());
     chain.commitEmptyBlock();
-    chain.commitFences(chain.listNodeIndexes());
-    chain.vote(0, "-yy-ny-yy", 0, 1, 2, 3, 4);
-    RandomLedger ledger = new RandomLedger(seed, chain);
-    proposals.forEach(proposal -> ledger.proposalsById.put(proposal.id(), proposal));
-    ledger.addBlocks(blockCount);
-    return ledger;
+    return chain;
+  }
+
+  /** Returns a ledger that stores the blocks which the caller adds to {@code chain}. */
+  public static RandomLedger wrapChain(EngineChain chain) {
+    return new RandomLedger(0, chain);
   }
 
   private static StateMachine createMachine(TestNetwork network, LedgerStore store) {
