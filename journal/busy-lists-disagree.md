@@ -19,3 +19,8 @@ waited for every node, for three quarters of the check's remaining time. It now 
 
 **Still open.** A row names no version between the one in force and the highest. If such a version comes into force, the earlier page cannot confirm it, and its entry
 would not prove that it is not cancelled (`knownIssueHonestPagesDisagreeIfAVersionBelowTheHighestComesIntoForce`). Such a row also blocks the excuse of another key's entry that could have set it.
+
+## Under rules version 4
+
+No two pages are compared, and no client clock selects a version: one node [proves](proved-reads.md) the list at its head's time, and first waits for a block if a version has come due since. Both open cases are closed:
+`ProvedReadCommandsTest.anIdleLedgerWritesABlockForAReaderAndForADueValue` and `theLedgersTimeSelectsTheVersionIfTheClientsClockIsBehind`. A clock that is wrong by more than the maximum age gets a refusal with both times.

@@ -12,3 +12,8 @@ Repeating the requests was not built: it need never end on a busy key.
 **Cost.** One more request in that case.
 
 **Limit.** Each page of a longer list has its own time. A weight or charter key keeps the node's later status, because other keys can override it.
+
+## Under rules version 4
+
+The statuses are computed from the proved versions, downward from the highest one under the first head. Later pages only add lower versions, which never change. A governance key is compared with the
+snapshot of that head. The correction above is gone. `ProvedReadCommandsTest.aHistoryHasTheStatusesOfItsFirstHead` commits a change after each answer, for a history of two pages and for a weight.

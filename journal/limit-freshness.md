@@ -18,3 +18,10 @@ every honest node runs a read barrier, so the newest of authenticated answers fr
 fresh head, from the receipt of a new proposal. The promise is that no *honest* node shows an old ledger, and it holds without this.
 
 An independent model-run review checked the argument of the last paragraph, and its corrections are included.
+
+## Under rules version 4
+
+Lists of keys and histories are [proved](proved-reads.md), so any number of faulty nodes can only withhold them. `FaultyValueReadsTest` puts one and two faulty nodes before each command and call.
+
+A client refuses a head that is over 30 s from its clock. That bounds a replay, and does not exclude it: within the maximum age, only a newer answer of another URL, or a head that the same client
+has verified before, overrules it. `aReplayedAnswerLosesToANewerOneAndIsRefusedAfterTheMaximumAge` checks the bound and the first of these.

@@ -18,3 +18,7 @@ An earlier call of the command with its whole timeout raised that wait to its ca
 By reading, a `--timeout` below about 3 s, or 11 s after an earlier call, leaves the check too little time to wait for a paused node. It then prints its notice, as the manual says.
 `ScheduleCommandsTest.knownIssueAShortTimeoutSkipsTheCheckIfANodePauses` shows that at 10 s. A wait that follows the timeout of its own call
 [let a slow node avoid its confirmation](deadline-waives-confirmation.md).
+
+## Under rules version 4
+
+Schedules have proofs, so the check takes the first valid answer, and waits for no second node. `ScheduleCommandsTest.checksForCancelledValuesWithinAShortTimeoutIfANodePauses` pauses the first URL and the second.

@@ -19,3 +19,8 @@ an unknown result. After 47, `keys` got no answer.
 **Still open.** The index cannot tell which keys an atomic proposal sets. If the other atomic proposals since a scheduled key's value in force exceed the cache, which holds
 about 140 of the largest, each key loads them again. Behind 260 tables, one key's schedule allocated 263 MB (`ScheduledTablesTest.knownIssueEachKeyLoadsTheTablesThatExceedTheCache`).
 A larger or denser cache only moves that bound. A fix needs index rows per key for atomic proposals, also for stored ones, and was not built.
+
+## Under rules version 4
+
+A key's leaf in the [map of values](value-map.md) holds its scheduled versions, so `keys` and the schedules read no entry. `ValueReaderTest.keysAndSchedulesOfLargeTablesNeedNoEntry` reads them from an archive that refuses every entry.
+Only a key that was scheduled before the upgrade, and whose first such version has not started, still needs its history.

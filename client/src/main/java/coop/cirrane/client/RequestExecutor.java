@@ -1,8 +1,5 @@
 package coop.cirrane.client;
 
-
-
-
 import com.google.common.base.Throwables;
 import coop.cirrane.client.Confirmation.RefusalRule;
 import coop.cirrane.core.api.ApiError;
@@ -379,7 +376,8 @@ final class RequestExecutor {
     /** A request that no reachable node accepts is the caller's error, such as another genesis. */
     private boolean isLastToRefuse(URI node) {
       refusingNodes.add(node);
-      return nodes.stream().allMatch(other -> refusingNodes.contains(other) || unreachableNodes.contains(other));
+      return nodes.stream()
+          .allMatch(other -> refusingNodes.contains(other) || unreachableNodes.contains(other));
     }
 
     private void applyError(URI node, ApiError error) {

@@ -1,43 +1,43 @@
 package coop.cirrane.cli.member;
 
-import org.junit.jupiter.api.BeforeEach;
-import java.time.Duration;
-import org.junit.jupiter.api.Test;
-import java.io.IOException;
-import coop.cirrane.node.api.ApiCluster;
-import coop.cirrane.cli.ExitCode;
-import com.google.common.base.Splitter;
-import org.jspecify.annotations.Nullable;
-import coop.cirrane.core.entry.Entry;
-import java.util.stream.IntStream;
-import coop.cirrane.core.entry.Outcome;
-import java.nio.file.Path;
-import coop.cirrane.core.proposal.SignedProposal;
-import java.util.List;
-import com.fasterxml.jackson.databind.JsonNode;
-import coop.cirrane.core.receipt.VerifiedReceipt;
-import java.time.Instant;
-import java.net.URI;
-import coop.cirrane.cli.CommandResult;
-import org.junit.jupiter.api.AfterEach;
-import java.util.Map;
-import coop.cirrane.client.CirraneClient;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import coop.cirrane.core.proposal.KeyChange;
-import coop.cirrane.core.epoch.ProposalType;
-import org.junit.jupiter.api.io.TempDir;
-import coop.cirrane.node.TestSupport;
-import coop.cirrane.core.json.Json;
-import java.util.ArrayList;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import coop.cirrane.client.MemberSigner;
-import java.util.Collections;
-import java.util.stream.Stream;
-import static org.junit.jupiter.api.Assertions.assertTrue;
+import static coop.cirrane.node.api.ApiCluster.TIMEOUT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import static coop.cirrane.node.api.ApiCluster.TIMEOUT;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Splitter;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import coop.cirrane.cli.CommandResult;
+import coop.cirrane.cli.ExitCode;
+import coop.cirrane.client.CirraneClient;
+import coop.cirrane.client.MemberSigner;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.core.proposal.KeyChange;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.receipt.VerifiedReceipt;
+import coop.cirrane.node.TestSupport;
+import coop.cirrane.node.api.ApiCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Runs `value`, `keys`, `history` and `head` against honest nodes, and verifies what they save. */
 class ProvedReadCommandsTest {
@@ -60,10 +60,12 @@ class ProvedReadCommandsTest {
   }
 
   @CanIgnoreReturnValue
-  private Entry passChange(String type, String key, String value, @Nullable Instant effective) throws IOException {
+  private Entry passChange(String type, String key, String value, @Nullable Instant effective)
+      throws IOException {
     SignedProposal proposal =
         MemberSigner.load(cluster.getGenesis(), cluster.getMemberKeyFile(0))
-            .signProposal(List.of(new KeyChange(type, key, value)), "", effective, Duration.ofMinutes(10));
+            .signProposal(
+                List.of(new KeyChange(type, key, value)), "", effective, Duration.ofMinutes(10));
     VerifiedReceipt receipt = client.propose(proposal, TIMEOUT).join();
     assertEquals(Outcome.PASSED, receipt.outcome());
     return receipt.entry();
@@ -75,16 +77,24 @@ class ProvedReadCommandsTest {
 
   private CommandResult runReadAt(URI url, String command, Object... arguments) {
     return CommandResult.runCommand(
-        Splitter.on(' ').splitToList(command), List.of(arguments), "--node", url, "--genesis", cluster.getGenesisFile(),
+        Splitter.on(' ').splitToList(command),
+        List.of(arguments),
+        "--node",
+        url,
+        "--genesis",
+        cluster.getGenesisFile(),
         command.contains("--timeout") ? List.of() : List.of("--timeout=90s"));
   }
 
   private CommandResult runVerify(Path file, Object... arguments) {
-    return CommandResult.runCommand("verify", file, List.of(arguments), "--genesis", cluster.getGenesisFile());
+    return CommandResult.runCommand(
+        "verify", file, List.of(arguments), "--genesis", cluster.getGenesisFile());
   }
 
   private void waitForEpoch(long number) {
-    TestSupport.waitUntil("epoch " + number + " has started", () -> client.getCurrentEpoch(TIMEOUT).join().number() == number);
+    TestSupport.waitUntil(
+        "epoch " + number + " has started",
+        () -> client.getCurrentEpoch(TIMEOUT).join().number() == number);
   }
 
   @Test
@@ -108,38 +118,65 @@ class ProvedReadCommandsTest {
     Path file = directory.resolve("proof.json");
     Map<String, Integer> exitCodesByCommand =
         Map.of(
-            "value --type dispatch_rule --key price", 0,
-            "value --type dispatch_rule --key price --at " + Instant.ofEpochMilli(first.timestampMs()), 0,
-            "value --type dispatch_rule --key zone/9 --at 2300-01-01", 0,
-            "value --type dispatch_rule --key price --allow-stale", 0,
-            "value --type dispatch_rule --key missing", 1,
-            "value --type weight_change --key node-4", 1,
-            "value --type node_ban --key node-4", 0,
-            "keys --type dispatch_rule --prefix zone/", 0,
-            "keys --prefix node", 0,
-            "history --type dispatch_rule --key price", 0);
+            "value --type dispatch_rule --key price",
+            0,
+            "value --type dispatch_rule --key price --at "
+                + Instant.ofEpochMilli(first.timestampMs()),
+            0,
+            "value --type dispatch_rule --key zone/9 --at 2300-01-01",
+            0,
+            "value --type dispatch_rule --key price --allow-stale",
+            0,
+            "value --type dispatch_rule --key missing",
+            1,
+            "value --type weight_change --key node-4",
+            1,
+            "value --type node_ban --key node-4",
+            0,
+            "keys --type dispatch_rule --prefix zone/",
+            0,
+            "keys --prefix node",
+            0,
+            "history --type dispatch_rule --key price",
+            0);
     exitCodesByCommand.forEach(
         (command, exitCode) -> {
           JsonNode online = runRead(command, "--output", file).assertExitCode(exitCode);
           assertTrue(online.get("proved").booleanValue());
-          for (JsonNode offline : List.of(runVerify(file).getJson(), runVerify(file, "--trusted-head", trustedHead).getJson())) {
+          for (JsonNode offline :
+              List.of(
+                  runVerify(file).getJson(),
+                  runVerify(file, "--trusted-head", trustedHead).getJson())) {
             assertTrue(offline.get("valid").booleanValue());
-            for (String name : List.of("value", "version", "ledger_index", "keys", "entries", "head_time")) {
+            for (String name :
+                List.of("value", "version", "ledger_index", "keys", "entries", "head_time")) {
               assertEquals(online.get(name), offline.get(name), command + ": " + name);
             }
-            assertEquals(online.path("status").asText("in_force"), offline.path("status").asText("in_force"), command);
+            assertEquals(
+                online.path("status").asText("in_force"),
+                offline.path("status").asText("in_force"),
+                command);
           }
         });
-    assertEquals("overridden", runRead("value --type weight_change --key node-4").assertExitCode(1).get("status").asText());
+    assertEquals(
+        "overridden",
+        runRead("value --type weight_change --key node-4")
+            .assertExitCode(1)
+            .get("status")
+            .asText());
 
-    for (String command : List.of("keys --type dispatch_rule --prefix zone/", "history --type dispatch_rule --key price")) {
+    for (String command :
+        List.of(
+            "keys --type dispatch_rule --prefix zone/",
+            "history --type dispatch_rule --key price")) {
       for (int removedIndex = 0; removedIndex < 2; removedIndex++) {
         runRead(command, "--output", file).assertExitCode(0);
         ObjectNode document = Json.readFile(file, ObjectNode.class);
         assertEquals(2, document.get("proofs").size());
         var _ = document.withArray("proofs").remove(removedIndex);
         Json.writeFile(file, document);
-        assertFalse(runVerify(file).assertExitCode(ExitCode.NEGATIVE_RESULT).get("valid").booleanValue());
+        assertFalse(
+            runVerify(file).assertExitCode(ExitCode.NEGATIVE_RESULT).get("valid").booleanValue());
       }
     }
     runRead("keys --limit 3", "--output", file).assertBadInput("raise --limit");
@@ -155,7 +192,8 @@ class ProvedReadCommandsTest {
       List<String> values = new ArrayList<>();
       String from = "";
       for (int pageCount = 0; pageCount < 3; pageCount++) {
-        JsonNode page = runRead("history --type dispatch_rule --key price --limit 2" + order + from).getJson();
+        JsonNode page =
+            runRead("history --type dispatch_rule --key price --limit 2" + order + from).getJson();
         values.addAll(page.findValuesAsText("value"));
         assertEquals(pageCount == 2, page.get("next_from").isNull());
         from = " --from " + page.get("next_from");
@@ -172,18 +210,32 @@ class ProvedReadCommandsTest {
     passChange(ProposalType.WEIGHT_CHANGE, "node-4", "11", null);
     waitForEpoch(1);
     try (FaultyNode proxy = new FaultyNode(cluster)) {
-      proxy.editAnswers("/v1/proofs/history", _ -> client.propose(cluster.createProposal("price", "0"), TIMEOUT).join());
-      List<String> statuses = runReadAt(proxy.getUrl(), "history --type dispatch_rule --key price").getJson().findValuesAsText("status");
-      assertEquals(Stream.concat(Collections.nCopies(17, "replaced").stream(), Stream.of("in_force")).toList(), statuses);
+      proxy.editAnswers(
+          "/v1/proofs/history",
+          _ -> client.propose(cluster.createProposal("price", "0"), TIMEOUT).join());
+      List<String> statuses =
+          runReadAt(proxy.getUrl(), "history --type dispatch_rule --key price")
+              .getJson()
+              .findValuesAsText("status");
+      assertEquals(
+          Stream.concat(Collections.nCopies(17, "replaced").stream(), Stream.of("in_force"))
+              .toList(),
+          statuses);
 
-      SignedProposal change = cluster.createProposal(cluster.getMemberKey(0), ProposalType.WEIGHT_CHANGE, "node-4", "12", 600_000);
+      SignedProposal change =
+          cluster.createProposal(
+              cluster.getMemberKey(0), ProposalType.WEIGHT_CHANGE, "node-4", "12", 600_000);
       proxy.editAnswers(
           "/v1/proofs/history",
           _ -> {
             client.propose(change, TIMEOUT).join();
             waitForEpoch(2);
           });
-      assertEquals(List.of("in_force"), runReadAt(proxy.getUrl(), "history --type weight_change --key node-4").getJson().findValuesAsText("status"));
+      assertEquals(
+          List.of("in_force"),
+          runReadAt(proxy.getUrl(), "history --type weight_change --key node-4")
+              .getJson()
+              .findValuesAsText("status"));
     }
   }
 
@@ -192,7 +244,8 @@ class ProvedReadCommandsTest {
     passChange(TYPE, "price", "1", null);
     try (FaultyNode proxy = new FaultyNode(cluster)) {
       proxy.limitRate(target -> !target.startsWith("/v1/proofs/value"));
-      JsonNode result = runReadAt(proxy.getUrl(), "value --type dispatch_rule --key price").getJson();
+      JsonNode result =
+          runReadAt(proxy.getUrl(), "value --type dispatch_rule --key price").getJson();
       assertEquals("1", result.get("value").asText());
       assertFalse(result.has("proposal_id"));
     }
@@ -214,7 +267,21 @@ class ProvedReadCommandsTest {
     long headTimeMs = Instant.parse(keys.get("head_time").asText()).toEpochMilli();
     TestSupport.waitUntil("the head is old", () -> System.currentTimeMillis() > headTimeMs + 6_000);
     assertEquals(keys.get("height"), runRead("head --max-age 1h").getJson().get("height"));
-    assertEquals(keys.get("height").longValue() + 1, runRead("head --max-age 6s").getJson().get("height").longValue());
+    assertEquals(
+        keys.get("height").longValue() + 1,
+        runRead("head --max-age 6s").getJson().get("height").longValue());
+  }
+
+  @Test
+  void theLedgersTimeSelectsTheVersionIfTheClientsClockIsBehind() throws IOException {
+    Duration offset = Duration.ofSeconds(15);
+    IntStream.range(0, 5).forEach(index -> cluster.setClockOffset(index, offset));
+    passChange(TYPE, "price", "1", null);
+    Instant effective = Instant.ofEpochMilli(System.currentTimeMillis() + 2_000).plus(offset);
+    passChange(TYPE, "price", "2", effective);
+    TestSupport.waitUntil("version 2 is due", () -> Instant.now().plus(offset).isAfter(effective));
+
+    assertEquals("2", runRead("keys").getJson().at("/keys/0/value").asText());
   }
 
   @Test
@@ -225,11 +292,22 @@ class ProvedReadCommandsTest {
     IntStream.range(1, 5).forEach(cluster::stopNode);
     TestSupport.waitUntil("version 2 is due", () -> Instant.now().isAfter(effective));
 
-    runRead("value --type dispatch_rule --key price --timeout=4s").assertExitCode(ExitCode.UNAVAILABLE);
-    for (String command : List.of("value --type dispatch_rule --key price", "keys", "history --type dispatch_rule --key price", "head")) {
+    runRead("value --type dispatch_rule --key price --timeout=4s")
+        .assertExitCode(ExitCode.UNAVAILABLE);
+    for (String command :
+        List.of(
+            "value --type dispatch_rule --key price",
+            "keys",
+            "history --type dispatch_rule --key price",
+            "head")) {
       JsonNode result = runRead(command + " --allow-stale").getJson();
-      assertTrue(result.get("head_age_ms").longValue() >= 2_000 && result.get("may_be_stale").booleanValue(), command);
-      assertTrue(command.equals("head") || result.findValuesAsText("value").getLast().equals("2"), command);
+      assertTrue(
+          result.get("head_age_ms").longValue() >= 2_000
+              && result.get("may_be_stale").booleanValue(),
+          command);
+      assertTrue(
+          command.equals("head") || result.findValuesAsText("value").getLast().equals("2"),
+          command);
     }
     runRead("head --allow-stale --max-age 1s --timeout=2s").assertExitCode(ExitCode.UNAVAILABLE);
   }

@@ -1,7 +1,5 @@
 package coop.cirrane.core.reads;
 
-
-
 import static coop.cirrane.core.receipt.VerificationException.check;
 
 import com.google.common.collect.AbstractIterator;

@@ -113,6 +113,14 @@ class ValueVectorsTest {
         new ValueQuery.Keys(Optional.empty(), Optional.of(getMeter(1_798)), 10, NONE));
     addValid(
         "the first of all keys", new ValueQuery.Keys(Optional.empty(), Optional.empty(), 1, NONE));
+    addValid("a list with schedules", querySchedules(1_999));
+    addValid("a list with the rest of a schedule", querySchedules(2_000));
+    addReplay(
+        "a list without its schedules",
+        querySchedules(1_999),
+        new ValueQuery.Keys(
+            Optional.of(new ValueKey("tariff", "")), Optional.empty(), 10, OptionalLong.of(1_999)),
+        "scheduled versions");
     addValid("a whole history", queryHistory(SCHEDULED, 10));
     addValid("a history from earlier rules", queryHistory(IMPORTED, 10));
     addValid("a later page of a history", new ValueQuery.History(SCHEDULED, OptionalLong.of(4), 2));
@@ -275,6 +283,15 @@ class ValueVectorsTest {
   private static ValueQuery queryKeys(String prefix, int limit) {
     return new ValueQuery.Keys(
         Optional.of(new ValueKey("a", prefix)), Optional.empty(), limit, NONE);
+  }
+
+  private static ValueQuery querySchedules(long timeMs) {
+    return new ValueQuery.Keys(
+        Optional.of(new ValueKey("tariff", "")),
+        Optional.empty(),
+        10,
+        OptionalLong.of(timeMs),
+        true);
   }
 
   private static ValueQuery queryHistory(ValueKey key, int limit) {

@@ -260,11 +260,15 @@ class ClientTest {
     BiFunction<String, String, String> readScheduledValue =
         (_, _) ->
             cluster
-                .get(0, "/v1/proofs/value?type=dispatch_rule&key=dated&time_ms=" + future.toEpochMilli())
+                .get(
+                    0,
+                    "/v1/proofs/value?type=dispatch_rule&key=dated&time_ms="
+                        + future.toEpochMilli())
                 .body();
     EntryQuery query = EntryQuery.forRange(first.index(), 2);
 
-    assertRefused(readScheduledValue, each -> each.getValue(type, "dated", TIMEOUT), "/v1/proofs/value");
+    assertRefused(
+        readScheduledValue, each -> each.getValue(type, "dated", TIMEOUT), "/v1/proofs/value");
     assertRefused(
         readScheduledValue,
         each -> each.getValueAt(type, "dated", future.minusMillis(1), TIMEOUT),

@@ -1,24 +1,24 @@
 package coop.cirrane.node.api;
 
-import java.util.stream.IntStream;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.stream.LongStream;
-import java.util.List;
-import coop.cirrane.ledger.table.StateSnapshot;
-import org.junit.jupiter.api.Test;
-import coop.cirrane.ledger.engine.EngineChain;
-import coop.cirrane.ledger.values.ValueProver;
-import java.util.HashSet;
-import coop.cirrane.ledger.engine.BlockOutcome;
-import coop.cirrane.ledger.table.StateTable;
-import java.util.Optional;
-import java.util.Set;
-import coop.cirrane.ledger.values.ValueView;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.reflect.Reflection;
+import coop.cirrane.ledger.engine.BlockOutcome;
+import coop.cirrane.ledger.engine.EngineChain;
+import coop.cirrane.ledger.table.StateSnapshot;
+import coop.cirrane.ledger.table.StateTable;
+import coop.cirrane.ledger.values.ValueProver;
+import coop.cirrane.ledger.values.ValueView;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 class PinnedViewsTest {
   private final EngineChain chain = EngineChain.createFenced(10, 10, 10, 10);
@@ -38,7 +38,11 @@ class PinnedViewsTest {
               assertTrue(openHeights.remove(height), "the view was closed twice");
               return null;
             });
-    ValueView view = new ValueView(chain.signHead(block.epoch(), block.block().header()), ValueProver.load(StateTable.openActive(chain.store())), snapshot);
+    ValueView view =
+        new ValueView(
+            chain.signHead(block.epoch(), block.block().header()),
+            ValueProver.load(StateTable.openActive(chain.store())),
+            snapshot);
     try (PinnedViews.Pin pin = views.wrapView(view, 0)) {
       views.keepView(pin);
     }
@@ -72,7 +76,9 @@ class PinnedViewsTest {
   void aViewInUseExpiresAfterItsLifetimeAndClosesWithItsLastReader() {
     long height = startList();
     PinnedViews.Pin reader = views.findView(height).orElseThrow();
-    for (long ageMs = 0; ageMs < PinnedViews.MAX_LIFETIME_MS; ageMs += PinnedViews.IDLE_TIMEOUT_MS) {
+    for (long ageMs = 0;
+        ageMs < PinnedViews.MAX_LIFETIME_MS;
+        ageMs += PinnedViews.IDLE_TIMEOUT_MS) {
       views.findView(height).orElseThrow().close();
       runTimers();
     }

@@ -134,7 +134,9 @@ public final class RandomLedger {
     LedgerState state = machine.getFinalizedState();
     Attestation.Aggregate consent =
         network.attestAggregate(
-            state.epoch(), UpgradeConsent.toSignedBytes(state.epoch().id()), IntStream.range(0, state.epoch().snapshot().nodes().size()).toArray());
+            state.epoch(),
+            UpgradeConsent.toSignedBytes(state.epoch().id()),
+            IntStream.range(0, state.epoch().snapshot().nodes().size()).toArray());
     ExecutedBlock boundary =
         machine.buildUpgrade(
             state,
