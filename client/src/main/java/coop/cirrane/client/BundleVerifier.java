@@ -6,18 +6,26 @@ import coop.cirrane.core.receipt.BundleReader;
 import coop.cirrane.core.receipt.VerifiedReceipt;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /**
  * Verifies the bundles of one socket on the verifier threads. It decodes them in order, since they
- * refer to the records of earlier ones. Only a bundle with transitions delays the verification of
- * the next. Confined to one event loop.
+ * refer to the records of earlier ones. The next one waits for a verification only if it can rest
+ * on its transitions, or if too much is decoded. Confined to one event loop.
  */
 final class BundleVerifier {
   /** A deferred bundle lets others pass for this long. */
   static final long DEFERRAL_NS = 10_000_000_000L;
 
+  /** Decoded records take up to 13 times the memory of their encoding. */
+  private static final long MAX_DECODED_BYTES = 8 << 20;
+
   private final ClientContext context;
+
+  /** The encoded size of the bundles that are decoded and not verified. */
+  private final AtomicLong decodedByteCount = new AtomicLong();
+
   private final BundleReader reader;
   private CompletableFuture<?> previousBundle = CompletableFuture.completedFuture(null);
 
@@ -33,12 +41,17 @@ final class BundleVerifier {
             _ -> reader.readAnyBundle(encoding), context.getVerifierThreads());
     CompletableFuture<List<VerifiedReceipt>> verified =
         decoded.thenCompose(bundle -> startVerification(bundle, transitions));
+    int byteCount = encoding.length;
     previousBundle =
         decoded.thenCompose(
-            bundle ->
-                bundle.transitions().isEmpty()
-                    ? CompletableFuture.completedFuture(null)
-                    : verified.thenAccept(_ -> {}));
+            bundle -> {
+              boolean isFull = decodedByteCount.addAndGet(byteCount) > MAX_DECODED_BYTES;
+              CompletableFuture<Void> end =
+                  verified.thenAccept(_ -> decodedByteCount.addAndGet(-byteCount));
+              return isFull || !bundle.transitions().isEmpty()
+                  ? end
+                  : CompletableFuture.completedFuture(null);
+            });
     return verified;
   }
 

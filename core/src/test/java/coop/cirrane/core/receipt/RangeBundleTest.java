@@ -2,16 +2,19 @@ package coop.cirrane.core.receipt;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.DecodingException;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Fuzzer;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
@@ -19,8 +22,10 @@ import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.SnapshotChange;
+import coop.cirrane.core.evidence.EpochRecord;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.KeyChange;
+import coop.cirrane.core.range.Anchor;
 import coop.cirrane.core.range.ChoiceWords;
 import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.core.range.RangeRecord;
@@ -32,10 +37,14 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -191,6 +200,79 @@ class RangeBundleTest {
   }
 
   @Test
+  void continuesAfterAFailureInTheMiddleOfABundle() {
+    List<Entry> entries = new ArrayList<>(decideTwo(record -> record));
+    BundleWriter failing = new BundleWriter(chain, UnaryOperator.identity());
+    Function<Entry, RecordSelection> select = entry -> chain.selectRecords(selector, entry, false);
+    verifier.verify(
+        reader.readBundle(
+            failing.writeBundle(chain.signHead(), 0, entries.stream().map(select).iterator())));
+    entries.addAll(decideTwo(record -> record));
+    chain.closeEpoch();
+    chain.commitBlock();
+    for (int count = 0; count < 2; count++) {
+      Iterator<RecordSelection> broken =
+          Iterators.transform(List.of(2, 4).iterator(), index -> select.apply(entries.get(index)));
+      assertThrows(
+          IndexOutOfBoundsException.class, () -> failing.writeBundle(chain.signHead(), 0, broken));
+    }
+    RangeBundle bundle =
+        reader.readBundle(
+            failing.writeBundle(chain.signHead(), 0, entries.stream().map(select).iterator()));
+    assertEquals(entries, Lists.transform(verifier.verify(bundle), VerifiedReceipt::entry));
+  }
+
+  @Test
+  void startsAtAnEpochThatTheReaderHasLearnedElsewhere() {
+    BundleWriter idle = new BundleWriter(chain, UnaryOperator.identity());
+    for (int epochCount : List.of(1, 100)) {
+      IntStream.range(0, epochCount).forEach(_ -> chain.closeEpoch());
+      Entry entry = decideTwo(record -> record).getFirst();
+      verifier.verify(chain.createReceipt(entry, verifier.getLatestEpoch().number()));
+      RangeBundle bundle =
+          reader.readBundle(
+              idle.writeBundle(
+                  chain.signHead(),
+                  verifier.getLatestEpoch().number(),
+                  List.of(chain.selectRecords(selector, entry, false)).iterator()));
+      assertEquals(List.of(), bundle.transitions());
+      assertEquals(entry, verifier.verify(bundle).getFirst().entry());
+    }
+  }
+
+  @Test
+  void theReadersOfAVerifierShareEqualRecordsAndNoOthers() {
+    long number = chain.openProposal(60_000, CHANGE);
+    BlockHeader opening = chain.commitBlock();
+    RangeRecord record = chain.signRecord(opening, RangeChoices.of(Map.of(number, Choice.YES)), 0);
+    var interner = new RecordInterner();
+    var first = new SharedRecord(new EpochRecord(0, record));
+    for (EpochRecord other :
+        List.of(
+            new EpochRecord(1, record),
+            new EpochRecord(
+                0,
+                new RangeRecord(
+                    new Anchor(opening.height(), Digest.ZERO),
+                    record.choices(),
+                    record.attestation())),
+            new EpochRecord(
+                0,
+                new RangeRecord(
+                    record.anchor(),
+                    RangeChoices.of(Map.of(number, Choice.NO)),
+                    record.attestation())))) {
+      assertSame(first, interner.intern(first));
+      assertEquals(other, interner.intern(new SharedRecord(other)).toEpochRecord());
+    }
+    byte[] encoding = writeBundles(decideTwo(UnaryOperator.identity())).getFirst();
+    RangeBundle bundle = verifier.createBundleReader().readBundle(encoding);
+    assertSame(
+        bundle.newRecords.getFirst(),
+        verifier.createBundleReader().readBundle(encoding).newRecords.getFirst());
+  }
+
+  @Test
   void sendsAnOldSnapshotOnceAndNoOldTransition() {
     List<Entry> entries = decideTwo(record -> record);
     for (int count = 0; count < 100; count++) {
@@ -333,7 +415,7 @@ class RangeBundleTest {
     Random random = new Random(1);
     BlockHeader header = chain.commitBlock();
     List<RangeRecord> records = new ArrayList<>();
-    List<Long> numbers = random.longs(200, 0, 100_000).boxed().toList();
+    List<Long> numbers = random.longs(400, 0, 1_000_000).boxed().toList();
     for (int index = 0; index < 40; index++) {
       Map<Long, Choice> choices = new HashMap<>();
       random
@@ -341,14 +423,30 @@ class RangeBundleTest {
           .forEach(item -> choices.put(numbers.get(item), Choice.values()[1 + random.nextInt(3)]));
       records.add(chain.signRecord(header, RangeChoices.of(choices), index));
     }
+    SortedMap<Long, Long> marks = new TreeMap<>();
+    Set<Long> selected = Set.copyOf(numbers.subList(0, 200));
+    selected.forEach(
+        number ->
+            marks.merge(ChoiceWords.getWordIndex(number), ChoiceWords.getMark(number), Long::sum));
     var block = new RecordedBlock(header, chain.epoch().snapshot(), records);
-
-    for (long number : Iterables.concat(numbers, List.of(0L, 100_031L, 1L << 40))) {
-      Choice[] found = new Choice[records.size()];
-      Arrays.fill(found, Choice.BLANK);
-      block.visitBallots(number, (index, choice) -> (found[index] = choice) != Choice.BLANK);
+    var filtered =
+        new RecordedBlock(header, chain.epoch().snapshot(), records, NumberSet.of(marks));
+    for (long number : Iterables.concat(numbers, List.of(0L, 1_000_031L, 1L << 40))) {
       assertEquals(
-          Lists.transform(records, record -> record.choices().get(number)), List.of(found));
+          Lists.transform(records, record -> record.choices().get(number)),
+          listChoices(block, number));
+      assertEquals(
+          selected.contains(number)
+              ? listChoices(block, number)
+              : Collections.nCopies(40, Choice.BLANK),
+          listChoices(filtered, number));
     }
+  }
+
+  private static List<Choice> listChoices(RecordedBlock block, long number) {
+    Choice[] found = new Choice[40];
+    Arrays.fill(found, Choice.BLANK);
+    block.visitBallots(number, (index, choice) -> (found[index] = choice) != Choice.BLANK);
+    return List.of(found);
   }
 }

@@ -53,11 +53,13 @@ class ReceiptQueueTest {
   }
 
   @Test
-  void limitsTheReceiptsAndTheGroupsOfABundle() {
+  void limitsTheReceiptsOfABundleAndTheGroupsOfADeferredOne() {
     LongStream.rangeClosed(0, 1_024).forEach(index -> add(index, 0, 0, 1));
     LongStream.rangeClosed(1, 16).forEach(batch -> add(2_000 + batch, batch, 0, 1));
     assertEquals(1_024, takeIndexes().size());
+    // Under delayed votes one block decides proposals of some 60 batches.
+    assertEquals(17, takeIndexes().size());
+    LongStream.range(0, 1_000).forEach(batch -> add(3_000 + batch, batch, 0, 30));
     assertEquals(16, takeIndexes().size());
-    assertEquals(List.of(2_016L), takeIndexes());
   }
 }

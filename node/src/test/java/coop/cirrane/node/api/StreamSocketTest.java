@@ -3,6 +3,8 @@ package coop.cirrane.node.api;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.reflect.Reflection;
+import coop.cirrane.ledger.archive.LedgerArchive;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -31,7 +33,7 @@ class StreamSocketTest {
             new WebSocket13FrameDecoder(false, false, 100));
     var services =
         new StreamSession.Services(
-            null,
+            Reflection.newProxy(LedgerArchive.class, (_, _, _) -> null),
             null,
             null,
             null,
