@@ -36,7 +36,10 @@ final class MessageRouter {
     }
     EpochContext context = instance.context;
     int senderIndex = context.epoch.snapshot().indexOf(peerId);
-    if (senderIndex >= 0 && context.isIgnored(senderIndex)) {
+    // An epoch that needs the consent of an ignored node would never end.
+    if (senderIndex >= 0
+        && context.isIgnored(senderIndex)
+        && !(message instanceof Message.Consent)) {
 
       return;
     }

@@ -29,6 +29,7 @@ import coop.cirrane.simulation.scenario.RandomScenario;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -96,8 +97,7 @@ class UpgradeTest extends CastingClusterTest {
     setChoice(Choice.NO, 1, 2);
     cluster.getNodes(0, 1, 2, 3, 4).forEach(SimulatedNode::start);
     advanceSeconds(20);
-    // Version 1 ends with the first block of any later release.
-    assertEquals(Math.max(RulesVersion.SECOND, rulesVersion), getEpoch().rulesVersion());
+    assertEquals(rulesVersion, getEpoch().rulesVersion());
 
     cluster.getNode(5).start();
     runUntilUpgraded();
@@ -234,6 +234,28 @@ class UpgradeTest extends CastingClusterTest {
 
     cluster.getNetwork().heal();
     runUntilUpgraded();
+  }
+
+  /** The epoch cannot end without its weight, so ignoring it until then would halt the ledger. */
+  @Test
+  void aNodeThatIsIgnoredForAnInvalidSignatureCanStillConsent() {
+    createLedger(createOptions(1, 4).setBehavior(0, SCRIPTED), RulesVersion.THIRD);
+    history.addEmptyBlock();
+    cluster.getHonestNodes().forEach(SimulatedNode::start);
+    advanceSeconds(2);
+    Message invalid = new Message.Consent(0, cluster.getNode(0).getKeys().bls().sign(new byte[1]));
+    SimulatedNode receiver = cluster.getNode(1);
+    long checkCount = receiver.getProcess().getSignatureCheckCount();
+    for (SimulatedNode node : cluster.getHonestNodes()) {
+      node.execute(
+          replica ->
+              Collections.nCopies(100, invalid).forEach(each -> replica.onMessage("n0000", each)));
+    }
+    cluster.advanceTime(Duration.ofMillis(1));
+    assertEquals(checkCount + 1, receiver.getProcess().getSignatureCheckCount());
+
+    upgradeAllNodes();
+    assertProposalPasses();
   }
 
   @Test

@@ -9,6 +9,7 @@ import coop.cirrane.core.block.UpgradeConsent;
 import coop.cirrane.core.epoch.NodeSet;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.crypto.BlsSignature;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,6 +29,10 @@ public final class ConsentCollector {
   private final OwnFence fence;
 
   private final Map<Integer, BlsSignature> signaturesByNode = new TreeMap<>();
+
+  /** The senders of an invalid consent since the last maintenance. */
+  private final BitSet invalidSenders = new BitSet();
+
   private long weight;
   private boolean isSigning;
   private int nextPeerIndex;
@@ -44,6 +49,7 @@ public final class ConsentCollector {
 
   /** Signs this node's consent, or repeats it. */
   public void runMaintenance() {
+    invalidSenders.clear();
     if (!isActive() || context.selfIndex < 0) {
       return;
     }
@@ -72,11 +78,13 @@ public final class ConsentCollector {
     }
   }
 
-  /** A node costs one verification per epoch. */
+  /** A node costs at most one verification per maintenance, and can correct an invalid consent. */
   public void onConsent(int senderIndex, BlsSignature signature) {
     if (isActive()
         && !signaturesByNode.containsKey(senderIndex)
+        && !invalidSenders.get(senderIndex)
         && !addIfValid(senderIndex, signature)) {
+      invalidSenders.set(senderIndex);
       context.ignoreNode(senderIndex, "invalid consent to the upgrade");
     }
   }

@@ -87,15 +87,14 @@ final class SimulatedPolicy implements PagePolicy {
           .forEach(
               position ->
                   choices.put(
-                      deferred.firstNumber + position,
-                      decide(getFinalProposal(deferred.firstNumber + position))));
+                      deferred.firstNumber + position, decide(getFinalProposal(page, position))));
       choices.values().removeIf(choice -> choice == Choice.BLANK);
       if (!choices.isEmpty() && cast.test(RangeChoices.of(choices))) {
         choices.forEach(
             (number, choice) -> {
               int position = (int) (number - deferred.firstNumber);
               deferred.positions.clear(position);
-              reportAccepted(finalized, page, position, getFinalProposal(number), choice);
+              reportAccepted(finalized, page, position, getFinalProposal(page, position), choice);
             });
       }
     }
@@ -149,7 +148,9 @@ final class SimulatedPolicy implements PagePolicy {
   }
 
   /** Stands for a read of the store, after any backfill. */
-  private SignedProposal getFinalProposal(long number) {
-    return cluster.getInvariants().getProposal(number);
+  private SignedProposal getFinalProposal(PageView page, int position) {
+    return findProposal(page, position)
+        .orElseGet(
+            () -> cluster.getInvariants().getProposal(page.layout().firstNumber() + position));
   }
 }

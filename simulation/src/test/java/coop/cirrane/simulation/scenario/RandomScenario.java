@@ -267,7 +267,7 @@ public final class RandomScenario {
 
   /**
    * The upgrade needs more weight than a commit, so the Byzantine nodes can have a veto. Then they
-   * stop, their operators consent, and the other nodes restart to forget whom they have ignored.
+   * stop, and their operators consent.
    */
   private static void consentForByzantineNodes(SimulatedCluster cluster) {
     cluster.advanceTime(Duration.ofSeconds(10));
@@ -283,9 +283,7 @@ public final class RandomScenario {
     }
     List<SimulatedNode> byzantineNodes =
         cluster.getNodes().stream().filter(node -> !node.isHonest()).toList();
-    cluster.getNodes().forEach(SimulatedNode::crash);
-    cluster.advanceTime(Duration.ofSeconds(5)); // Their last messages arrive.
-    cluster.getHonestNodes().forEach(SimulatedNode::start);
+    byzantineNodes.forEach(SimulatedNode::crash);
     cluster.runUntil(
         "the upgrade",
         RECOVERY_TIMEOUT,
