@@ -12,6 +12,7 @@ import coop.cirrane.core.api.DryRunResult;
 import coop.cirrane.core.api.EntryList;
 import coop.cirrane.core.api.EpochResponse;
 import coop.cirrane.core.api.ErrorCode;
+import coop.cirrane.core.api.EvidencePreview;
 import coop.cirrane.core.api.HeadResponse;
 import coop.cirrane.core.api.KeyHistory;
 import coop.cirrane.core.api.KeyList;
@@ -39,6 +40,7 @@ import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.core.reads.HistoryItem;
 import coop.cirrane.core.reads.KeySelection;
 import coop.cirrane.core.reads.ValueResult;
+import coop.cirrane.core.receipt.ConflictProof;
 import coop.cirrane.core.receipt.LateBallot;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.ReceiptVerifier;
@@ -154,6 +156,44 @@ public final class CirraneClient implements AutoCloseable {
   /** Hands evidence to one node. */
   public CompletableFuture<SubmissionResult> submitEvidence(Evidence evidence, Duration timeout) {
     return submitToNextNode(Query.createSubmission("/v1/evidence", evidence, null), timeout);
+  }
+
+  /** Has a node check the evidence or build it from two records. It submits nothing. */
+  public CompletableFuture<EvidencePreview> previewEvidence(
+      EvidencePreview.Request request, Duration timeout) {
+    return requests.execute(
+        new Query<>(
+            HttpTransport.Request.createPost("/v1/evidence/preview", request, true),
+            Duration.ZERO,
+            bytes -> {
+              EvidencePreview preview = Json.parse(bytes, EvidencePreview.class);
+              check(
+                  request.isAnsweredBy(preview.evidence()),
+                  "the preview holds other signatures than the request");
+              return preview;
+            }),
+        timeout,
+        nextNodeOffset.getAndIncrement(),
+        new Deliveries());
+  }
+
+  /** Returns the proof of an offense entry or a conflict entry of rules version 4. */
+  public CompletableFuture<ConflictProof> getConflictProof(long ledgerIndex, Duration timeout) {
+    long trustedEpoch = context.getVerifier().getTrustedEpochNumber();
+    return get(
+        new RequestTarget("/v1/evidence/" + ledgerIndex + "/proof")
+            .add("known_epoch", trustedEpoch == 0 ? null : trustedEpoch),
+        ConflictProof.class,
+        timeout,
+        proof -> {
+          check(
+              proof.entry().index() == ledgerIndex,
+              "the proof is not that of entry %s",
+              ledgerIndex);
+          context.getVerifier().verify(proof);
+          return proof;
+        },
+        createRefusalCheck(ledgerIndex < context.getVerifiedLedgerSize()));
   }
 
   private CompletableFuture<SubmissionResult> submitToNextNode(

@@ -1,6 +1,7 @@
 package coop.cirrane.client;
 
 import coop.cirrane.core.Limits;
+import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.ProvenEntry;
 import coop.cirrane.core.api.TimeRange;
 import coop.cirrane.core.entry.Entry;
@@ -15,14 +16,14 @@ import org.jspecify.annotations.Nullable;
  * and {@code key} if one of its changes has both.
  *
  * @param fromIndex the first index; if {@code isBackward}, the index that the page ends before
- * @param isOffenseOnly whether only the entries that record evidence match
+ * @param kind what the matching entries record
  * @param isBackward whether pages go from the newest entries to the oldest; each is in ledger order
  * @param hasBallots whether each decision comes with the choice of every node
  */
 public record EntryQuery(
     long fromIndex,
     int pageSize,
-    boolean isOffenseOnly,
+    Kind kind,
     @Nullable String memberId,
     @Nullable String type,
     @Nullable String key,
@@ -30,6 +31,13 @@ public record EntryQuery(
     TimeRange period,
     boolean isBackward,
     boolean hasBallots) {
+  /** A selection by the kind of entry. */
+  public enum Kind {
+    ANY,
+    OFFENSE,
+    CONFLICT
+  }
+
   /** The {@code fromIndex} of the first backward page. */
   public static final long END_INDEX = Limits.MAX_JSON_INTEGER;
 
@@ -45,7 +53,7 @@ public record EntryQuery(
     this(
         fromIndex,
         pageSize,
-        isOffenseOnly,
+        isOffenseOnly ? Kind.OFFENSE : Kind.ANY,
         memberId,
         type,
         key,
@@ -59,11 +67,16 @@ public record EntryQuery(
     return new EntryQuery(fromIndex, pageSize, false, null, null, null, null);
   }
 
+  public static EntryQuery forKind(Kind kind) {
+    return new EntryQuery(
+        0, ApiLimits.MAX_PAGE_SIZE, kind, null, null, null, null, TimeRange.ALL, false, false);
+  }
+
   public EntryQuery withRange(long newFromIndex, int newPageSize) {
     return new EntryQuery(
         newFromIndex,
         newPageSize,
-        isOffenseOnly,
+        kind,
         memberId,
         type,
         key,
@@ -75,16 +88,7 @@ public record EntryQuery(
 
   public EntryQuery withPeriod(TimeRange newPeriod) {
     return new EntryQuery(
-        fromIndex,
-        pageSize,
-        isOffenseOnly,
-        memberId,
-        type,
-        key,
-        outcome,
-        newPeriod,
-        isBackward,
-        hasBallots);
+        fromIndex, pageSize, kind, memberId, type, key, outcome, newPeriod, isBackward, hasBallots);
   }
 
   /**
@@ -100,18 +104,18 @@ public record EntryQuery(
 
   public EntryQuery withBallots() {
     return new EntryQuery(
-        fromIndex, pageSize, isOffenseOnly, memberId, type, key, outcome, period, isBackward, true);
+        fromIndex, pageSize, kind, memberId, type, key, outcome, period, isBackward, true);
   }
 
   /** Returns the query of the newest page. */
   public EntryQuery reverse() {
     return new EntryQuery(
-        END_INDEX, pageSize, isOffenseOnly, memberId, type, key, outcome, period, true, hasBallots);
+        END_INDEX, pageSize, kind, memberId, type, key, outcome, period, true, hasBallots);
   }
 
   /** Returns whether the matches can have gaps between them. */
   boolean isFiltered() {
-    return isOffenseOnly || selectsDecisions();
+    return kind != Kind.ANY || selectsDecisions();
   }
 
   /** Returns whether the query selects a range of indexes, and nothing else. */
@@ -128,9 +132,16 @@ public record EntryQuery(
       return false;
     }
     if (item.proposal() == null || !(item.entry().content() instanceof Entry.Decision decision)) {
-      return !selectsDecisions() && (!isOffenseOnly || item.evidence() != null);
+      return !selectsDecisions()
+          && switch (kind) {
+            case ANY -> true;
+            case OFFENSE ->
+                item.evidence() != null && item.entry().content() instanceof Entry.Offense;
+            case CONFLICT ->
+                item.evidence() != null && item.entry().content() instanceof Entry.Conflict;
+          };
     }
-    return !isOffenseOnly
+    return kind == Kind.ANY
         && (outcome == null || outcome == decision.outcome())
         && matchesProposal(item.proposal().proposal());
   }
@@ -148,7 +159,7 @@ public record EntryQuery(
     return new RequestTarget(path)
         .add(isBackward ? "before" : "from", fromIndex)
         .add("limit", pageSize)
-        .add("kind", isOffenseOnly ? "offense" : null)
+        .add("kind", kind == Kind.ANY ? null : Json.toName(kind))
         .add("member_id", memberId)
         .add("type", type)
         .add("key", key)

@@ -93,6 +93,11 @@ public final class Replica {
     return submitToOutbox(outbox -> outbox.addEvidence(evidence));
   }
 
+  /** Returns whether {@link #submitEvidence} can still yield an entry. */
+  public boolean isNewEvidence(Evidence evidence) {
+    return getLoop().getShared().outbox.isUnrecorded(evidence);
+  }
+
   /**
    * Asks the leaders for a block, even an empty one, so that the newest head becomes recent. An
    * empty block follows another one after 5 s at the earliest. Leaders ignore an observer.

@@ -9,7 +9,10 @@ import coop.cirrane.core.block.UpgradeConsent;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.ledger.offense.VoteArchive;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -91,6 +94,40 @@ public interface Ledger {
 
   default Optional<ChainSegment> readChain(long fromHeight, int maxByteCount) {
     return readChain(fromHeight, maxByteCount, ChainSegment.MAX_BLOCK_COUNT);
+  }
+
+  /** Bisects for the first stored block at or after {@code epochView}, up to {@code lastHeight}. */
+  default Optional<ChainSegment> findSegmentFrom(EpochView epochView, long lastHeight) {
+    Optional<ChainSegment> found = Optional.empty();
+    long lowHeight = 1;
+    long highHeight = lastHeight;
+    while (lowHeight <= highHeight) {
+      long height = (lowHeight + highHeight) >>> 1;
+      Optional<ChainSegment> segment = readChain(height, 0);
+      if (segment.isEmpty()
+          || segment.get().blocks().getFirst().header().epochView().isBefore(epochView)) {
+        lowHeight = height + 1;
+      } else {
+        found = segment;
+        highHeight = height - 1;
+      }
+    }
+    return found;
+  }
+
+  /** Returns the stored finalizations of the window that holds {@code view}. Thread-safe. */
+  default List<Certificate> listFinalizations(EpochView view) {
+    EpochView start = view.toWindowStart();
+    List<Certificate> finalizations = new ArrayList<>();
+    Optional<Head> head =
+        findLatestHead()
+            .flatMap(latest -> findSegmentFrom(start, latest.header().height()))
+            .map(ChainSegment::head);
+    while (head.isPresent() && head.get().header().epochView().toWindowStart().equals(start)) {
+      finalizations.add(head.get().toCertificate());
+      head = readChain(head.get().header().height() + 1, 0).map(ChainSegment::head);
+    }
+    return finalizations;
   }
 
   /** Returns false if {@link #readOrphanedChain} would be empty. Does not read the disk. */

@@ -202,7 +202,13 @@ public final class CirraneNode implements AutoCloseable {
         .start(history.isUsable(), services, meterRegistry, this::fail);
     metrics = resources.add(new NodeMetrics(meterRegistry, identity, directory.getRoot()));
     listeners.add(
-        new ReplicaEventHandler(identity, knownKeyScheme, transport, directory, this::fail));
+        new ReplicaEventHandler(
+            identity,
+            knownKeyScheme,
+            transport,
+            directory,
+            storage.getLedger().getVoteArchive(),
+            this::fail));
     listeners.add(metrics);
     listeners.add(new StageMetrics(meterRegistry, identity));
     listeners.add(policy);

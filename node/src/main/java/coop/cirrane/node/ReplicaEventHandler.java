@@ -11,6 +11,7 @@ import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.UnsupportedRulesException;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.crypto.KnownKeyScheme;
+import coop.cirrane.ledger.offense.VoteArchive;
 import coop.cirrane.node.disk.DataDirectory;
 import coop.cirrane.node.disk.DurableFiles;
 import coop.cirrane.node.runtime.ForkReport;
@@ -29,6 +30,7 @@ record ReplicaEventHandler(
     KnownKeyScheme scheme,
     PeerTransport transport,
     DataDirectory directory,
+    VoteArchive voteArchive,
     Consumer<Throwable> onFailure)
     implements ReplicaListener {
   private static final Logger LOG = LoggerFactory.getLogger(CirraneNode.class);
@@ -100,9 +102,9 @@ record ReplicaEventHandler(
     }
   }
 
-  private static void writeForkReport(Path file, EpochCertificate first, EpochCertificate second)
+  private void writeForkReport(Path file, EpochCertificate first, EpochCertificate second)
       throws IOException {
-    byte[] report = Json.toBytes(ForkReport.create(first, second));
+    byte[] report = Json.toBytes(ForkReport.create(first, second, voteArchive));
     // The log keeps the certificates even if the disk is full.
     LOG.error("conflicting finalizations: {}", new String(report, StandardCharsets.UTF_8));
     DurableFiles.replace(file, report);

@@ -15,6 +15,8 @@ import coop.cirrane.core.api.HeadProof;
 import coop.cirrane.core.api.ProvenEntry;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.receipt.EvidenceProof;
@@ -30,7 +32,7 @@ import picocli.CommandLine.Parameters;
 /** Saves the evidence behind an entry. */
 @Command(
     name = "export",
-    description = "Save the evidence of an offense entry as a file that verifies offline.")
+    description = "Save the proof of an offense or conflict entry as a file that verifies offline.")
 final class EvidenceExportCommand implements Callable<Integer> {
   @Mixin private Output output;
   @Mixin private ConnectionOptions connection;
@@ -62,9 +64,15 @@ final class EvidenceExportCommand implements Callable<Integer> {
                   () ->
                       new CommandException(
                           ExitCode.NEGATIVE_RESULT,
-                          "the ledger has no offense at index " + ledgerIndex));
+                          "the ledger has no offense or conflict at index " + ledgerIndex));
       Evidence evidence = requireNonNull(item.evidence());
-      if (evidence instanceof Evidence.OfClaims) {
+      Epoch epoch =
+          session.call((client, timeout) -> client.getEpoch(item.entry().epoch(), timeout));
+      if (epoch.rulesVersion() >= RulesVersion.FOURTH) {
+        Json.writeFile(
+            outputFile,
+            session.call((client, timeout) -> client.getConflictProof(ledgerIndex, timeout)));
+      } else if (evidence instanceof Evidence.OfClaims) {
         Json.writeFile(
             outputFile, new EvidenceProof(evidence, getTransitions(session, evidence.epoch())));
       } else {

@@ -51,6 +51,13 @@ public final class BlameCommand implements Callable<Integer> {
   private @Nullable Path transitionsFile;
 
   @Option(
+      names = "--nullification",
+      paramLabel = "FILE",
+      description =
+          "For finalizations of different views: an answer of /v1/epochs/N/nullifications/VIEW from the branch that skipped one.")
+  private @Nullable Path nullificationFile;
+
+  @Option(
       names = "--output",
       converter = OutputFileConverter.class,
       paramLabel = "FILE",
@@ -62,19 +69,24 @@ public final class BlameCommand implements Callable<Integer> {
     Genesis genesis = genesisOption.readGenesis();
     List<EpochTransition> transitions =
         transitionsFile == null ? List.of() : readTransitions(ProofFiles.readTree(transitionsFile));
+    ForkAnalysis analysis =
+        new ForkAnalysis(
+            genesis,
+            nullificationFile == null
+                ? null
+                : ProofFiles.read(nullificationFile, ForkReport.Nullification.class));
     ForkAnalysis.Finding finding;
     try {
       finding =
           files.size() == 1
-              ? ForkAnalysis.analyzeReport(
-                  genesis, ProofFiles.read(files.getFirst(), ForkReport.class), transitions)
-              : ForkAnalysis.analyzeChains(
-                  genesis,
+              ? analysis.analyzeReport(
+                  ProofFiles.read(files.getFirst(), ForkReport.class), transitions)
+              : analysis.analyzeChains(
                   readChain(files.getFirst(), transitions),
                   readChain(files.getLast(), transitions));
     } catch (VerificationException e) {
       throw new CommandException(
-          ExitCode.NEGATIVE_RESULT, "a finalization is not authentic: " + e.getMessage(), e);
+          ExitCode.NEGATIVE_RESULT, "a certificate is not authentic: " + e.getMessage(), e);
     }
     ObjectNode report =
         Output.createObject()

@@ -11,33 +11,40 @@ import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.NodeSet;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.evidence.OffenseKind;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.receipt.EpochChain;
 import coop.cirrane.core.receipt.EvidenceProof;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.node.runtime.ForkReport;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Finds the nodes whose signatures on two finalizations prove a breach of the signing rules. */
-final class ForkAnalysis {
+/**
+ * Finds the nodes whose signatures on two finalizations prove a breach of the signing rules.
+ *
+ * @param nullification one that may have skipped the view of either
+ */
+record ForkAnalysis(Genesis genesis, ForkReport.@Nullable Nullification nullification) {
   private static final SignatureScheme SCHEME = NativeSignatureScheme.INSTANCE;
   private static final String NOT_ATTRIBUTABLE =
-      "Their views differ, and an honest node may sign both, so they name nobody. The proof also needs the nullification that skipped the lower view.";
+      "Their views differ, and an honest node may sign both, so they name nobody. Pass --nullification with the answer of /v1/epochs/%d/nullifications/%d from a node of the branch that skipped that view.";
 
   record Finding(String explanation, List<NodeInfo> offenders, Optional<EvidenceProof> proof) {
     Finding(String explanation) {
       this(explanation, List.of(), Optional.empty());
     }
   }
-
-  private ForkAnalysis() {}
 
   static List<EpochTransition> selectTransitions(List<EpochTransition> transitions, long epoch) {
     checkArgument(
@@ -47,70 +54,124 @@ final class ForkAnalysis {
     return transitions.subList(0, (int) epoch);
   }
 
-  static Finding analyzeReport(
-      Genesis genesis, ForkReport report, List<EpochTransition> givenTransitions) {
-    Certificate first = verifyFinalization(genesis, report.first(), givenTransitions);
-    Certificate second = verifyFinalization(genesis, report.second(), givenTransitions);
+  Finding analyzeReport(ForkReport report, List<EpochTransition> givenTransitions) {
+    Certificate first = verifyFinalization(report.first(), givenTransitions);
+    Certificate second = verifyFinalization(report.second(), givenTransitions);
     long epoch = report.first().epoch();
-    return epoch == report.second().epoch() && first.statement().conflictsWith(second.statement())
-        ? nameOffenders(genesis, epoch, first, second, selectTransitions(givenTransitions, epoch))
-        : new Finding("Both finalizations are authentic. " + NOT_ATTRIBUTABLE);
+    Optional<Finding> finding =
+        (epoch == report.second().epoch()
+                ? compareFinalizations(epoch, first, second, givenTransitions)
+                : Optional.<Finding>empty())
+            .or(
+                () ->
+                    Optional.ofNullable(report.evidence())
+                        .map(evidence -> nameOffenders(evidence, givenTransitions)));
+    ForkReport.Finalization lower =
+        new EpochView(epoch, first.view())
+                .isBefore(new EpochView(report.second().epoch(), second.view()))
+            ? report.first()
+            : report.second();
+    return finding.orElseGet(
+        () ->
+            new Finding(
+                "Both finalizations are authentic. "
+                    + NOT_ATTRIBUTABLE.formatted(lower.epoch(), lower.view())));
   }
 
-  private static Certificate verifyFinalization(
-      Genesis genesis, ForkReport.Finalization finalization, List<EpochTransition> transitions) {
+  private Certificate verifyFinalization(
+      ForkReport.Finalization finalization, List<EpochTransition> transitions) {
+    return verifyCertificate(
+        finalization.epoch(),
+        new Statement(VoteKind.FINALIZE, finalization.view(), finalization.blockHash()),
+        finalization.signerIds(),
+        finalization.signature(),
+        transitions);
+  }
+
+  private Certificate verifyCertificate(
+      long epochNumber,
+      Statement statement,
+      List<String> signerIds,
+      BlsSignature signature,
+      List<EpochTransition> transitions) {
     Epoch epoch =
         new ReceiptVerifier(SCHEME, genesis)
-            .verifyTransitions(selectTransitions(transitions, finalization.epoch()));
+            .verifyTransitions(selectTransitions(transitions, epochNumber));
     Snapshot snapshot = epoch.snapshot();
-    finalization
-        .signerIds()
-        .forEach(
-            nodeId ->
-                check(
-                    snapshot.indexOf(nodeId) >= 0,
-                    "epoch %s has no node %s",
-                    epoch.number(),
-                    nodeId));
+    signerIds.forEach(
+        nodeId ->
+            check(snapshot.indexOf(nodeId) >= 0, "epoch %s has no node %s", epochNumber, nodeId));
     Certificate certificate =
         new Certificate(
-            new Statement(VoteKind.FINALIZE, finalization.view(), finalization.blockHash()),
-            NodeSet.of(
-                snapshot.nodeCount(),
-                finalization.signerIds().stream().mapToInt(snapshot::indexOf)),
-            finalization.signature());
+            statement,
+            NodeSet.of(snapshot.nodeCount(), signerIds.stream().mapToInt(snapshot::indexOf)),
+            signature);
     check(
         certificate.verify(SCHEME, epoch),
         "view %s lacks a valid signature of a commit quorum",
-        finalization.view());
+        statement.view());
     return certificate;
   }
 
+  /** Compares two finalizations of one epoch with each other, and then with the nullification. */
+  private Optional<Finding> compareFinalizations(
+      long epoch, Certificate first, Certificate second, List<EpochTransition> transitions) {
+    List<Certificate> certificates = new ArrayList<>(List.of(first, second));
+    if (nullification != null && nullification.epoch() == epoch) {
+      certificates.add(
+          verifyCertificate(
+              epoch,
+              Statement.createNullify(nullification.view()),
+              nullification.signerIds(),
+              nullification.signature(),
+              transitions));
+    }
+    for (Certificate one : certificates) {
+      for (Certificate other : certificates) {
+        if (one.statement().conflictsWith(other.statement())) {
+          return Optional.of(
+              nameOffenders(
+                  Evidence.create(
+                      epoch,
+                      SignedClaim.OfVote.fromCertificate(one),
+                      SignedClaim.OfVote.fromCertificate(other)),
+                  transitions));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
   /** Compares the two chains in each epoch, since they can part at an epoch boundary. */
-  static Finding analyzeChains(Genesis genesis, EpochChain first, EpochChain second) {
+  Finding analyzeChains(EpochChain first, EpochChain second) {
     List<Head> firstHeads = verifyChain(genesis, first);
     List<Head> secondHeads = verifyChain(genesis, second);
-    boolean hasConflict = false;
+    Optional<Finding> unattributed = Optional.empty();
     for (int epoch = 0; epoch < Math.min(firstHeads.size(), secondHeads.size()); epoch++) {
       Head one = firstHeads.get(epoch);
       Head other = secondHeads.get(epoch);
       if (!one.header().snapshotHash().equals(other.header().snapshotHash())) {
         break;
       }
-      if (one.toCertificate().statement().conflictsWith(other.toCertificate().statement())) {
-        return nameOffenders(
-            genesis,
-            epoch,
-            one.toCertificate(),
-            other.toCertificate(),
-            first.transitions().subList(0, epoch));
+      Optional<Finding> finding =
+          compareFinalizations(
+              epoch, one.toCertificate(), other.toCertificate(), first.transitions());
+      if (finding.isPresent()) {
+        return finding.get();
       }
-      hasConflict |= one.header().excludes(other.header());
+      if (one.header().excludes(other.header())) {
+        unattributed =
+            Optional.of(
+                new Finding(
+                    "The finalizations conflict. "
+                        + NOT_ATTRIBUTABLE.formatted(
+                            epoch, Math.min(one.header().view(), other.header().view()))));
+      }
     }
-    return new Finding(
-        hasConflict
-            ? "The finalizations conflict. " + NOT_ATTRIBUTABLE
-            : "The heads show no conflict by themselves. A consistency proof decides whether one ledger extends the other.");
+    return unattributed.orElseGet(
+        () ->
+            new Finding(
+                "The heads show no conflict by themselves. A consistency proof decides whether one ledger extends the other."));
   }
 
   /** Returns one head per epoch: the closing heads, and then the chain's own. */
@@ -121,24 +182,30 @@ final class ForkAnalysis {
         .toList();
   }
 
-  private static Finding nameOffenders(
-      Genesis genesis,
-      long epoch,
-      Certificate first,
-      Certificate second,
-      List<EpochTransition> transitions) {
-    Evidence evidence =
-        Evidence.create(
-            epoch,
-            SignedClaim.OfVote.fromCertificate(first),
-            SignedClaim.OfVote.fromCertificate(second));
+  private Finding nameOffenders(Evidence evidence, List<EpochTransition> givenTransitions) {
+    List<EpochTransition> transitions = selectTransitions(givenTransitions, evidence.epoch());
+    List<NodeInfo> offenders =
+        new ReceiptVerifier(SCHEME, genesis).verifyEvidence(evidence, transitions);
+    Evidence.OfClaims claims = (Evidence.OfClaims) evidence;
+    long view =
+        Stream.of(claims.first(), claims.second())
+            .mapToLong(
+                signed -> signed instanceof SignedClaim.OfVote vote ? vote.statement().view() : -1)
+            .max()
+            .orElseThrow();
+    check(
+        evidence.kind() == OffenseKind.DOUBLE_FINALIZE
+            || evidence.kind() == OffenseKind.FINALIZE_AND_NULLIFY,
+        "the evidence holds no finalization");
     return new Finding(
-        "These nodes finalized two different blocks in view "
-            + first.view()
-            + " of epoch "
-            + epoch
-            + ".",
-        new ReceiptVerifier(SCHEME, genesis).verifyEvidence(evidence, transitions),
+        "These nodes %s view %d of epoch %d."
+            .formatted(
+                evidence.kind() == OffenseKind.DOUBLE_FINALIZE
+                    ? "finalized two different blocks in"
+                    : "both finalized and nullified",
+                view,
+                evidence.epoch()),
+        offenders,
         Optional.of(new EvidenceProof(evidence, transitions)));
   }
 }

@@ -13,24 +13,30 @@ import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.json.Json;
+import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.ledger.BlockBuilder;
+import coop.cirrane.ledger.InMemoryLedgerStore;
 import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
+import coop.cirrane.ledger.offense.VoteArchive;
 import coop.cirrane.node.runtime.ForkReport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BlameCommandTest {
   private final TestNetwork network = TestNetwork.createNative(10, 10, 10, 10, 10, 10);
   private final Epoch epoch = Epoch.createFirst(network.genesis());
+
+  private final VoteArchive archive = new VoteArchive(new InMemoryLedgerStore());
 
   @TempDir private Path directory;
 
@@ -53,16 +59,20 @@ class BlameCommandTest {
     return directory.resolve(name);
   }
 
-  private CommandResult blame(Head first, Head second) throws IOException {
+  private CommandResult blame(Head first, Head second, Object... options) throws IOException {
     return CommandResult.runCommand(
-        "evidence",
-        "blame",
-        writeFile("first.json", first),
-        writeFile("second.json", second),
-        "--genesis",
-        writeFile("genesis.json", network.genesis()),
-        "--output",
-        directory.resolve("evidence.json"));
+        Stream.concat(
+                Stream.of(
+                    "evidence",
+                    "blame",
+                    writeFile("first.json", first),
+                    writeFile("second.json", second),
+                    "--genesis",
+                    writeFile("genesis.json", network.genesis()),
+                    "--output",
+                    directory.resolve("evidence.json")),
+                Stream.of(options))
+            .toArray());
   }
 
   @Test
@@ -80,7 +90,8 @@ class BlameCommandTest {
             "fork.json",
             ForkReport.create(
                 new EpochCertificate(epoch, first.toCertificate()),
-                new EpochCertificate(epoch, second.toCertificate())));
+                new EpochCertificate(epoch, second.toCertificate()),
+                archive));
     assertEquals(
         expected,
         CommandResult.runCommand("evidence", "blame", forkFile, "--genesis", genesisFile)
@@ -103,5 +114,66 @@ class BlameCommandTest {
             .asText()
             .contains("not authentic"));
     assertFalse(Files.exists(directory.resolve("evidence.json")));
+  }
+
+  private Certificate createNullification(long view, int... signerIndexes) {
+    Statement statement = Statement.createNullify(view);
+    Attestation.Aggregate signature =
+        network.attestAggregate(epoch, statement.toSignedBytes(epoch.id()), signerIndexes);
+    return new Certificate(statement, signature.signers(), signature.signature());
+  }
+
+  private CommandResult blame(Head first, Head second, Certificate nullification)
+      throws IOException {
+    return blame(
+        first,
+        second,
+        "--nullification",
+        writeFile(
+            "nullification.json",
+            ForkReport.Nullification.create(new EpochCertificate(epoch, nullification))));
+  }
+
+  @Test
+  void aNullificationNamesTheSignersOfAForkOfDifferentViews() throws IOException {
+    Head first = createHead("a", 3, 0, 1, 2, 3, 4);
+    Head second = createHead("b", Views.WINDOW_LENGTH, 1, 2, 3, 4, 5);
+    Certificate nullification = createNullification(2, 0, 2, 3, 4, 5);
+    List<String> expected = IntStream.of(0, 2, 3, 4).mapToObj(TestNetwork::getNodeId).toList();
+    assertTrue(
+        blame(first, second)
+            .assertExitCode(1)
+            .get("explanation")
+            .asText()
+            .contains("/v1/epochs/0/nullifications/3"));
+    assertTrue(
+        blame(first, second, createNullification(4, 0, 2, 3, 4, 5))
+            .assertExitCode(1)
+            .get("offenders")
+            .isEmpty());
+    assertTrue(
+        blame(first, second, createNullification(2, 2, 3))
+            .assertExitCode(1)
+            .get("error")
+            .asText()
+            .contains("not authentic"));
+    assertEquals(
+        expected,
+        blame(first, second, nullification).assertExitCode(0).findValuesAsText("node_id"));
+
+    archive.addNullification(0, nullification);
+    Path forkFile =
+        writeFile(
+            "fork.json",
+            ForkReport.create(
+                new EpochCertificate(epoch, second.toCertificate()),
+                new EpochCertificate(epoch, first.toCertificate()),
+                archive));
+    assertEquals(
+        expected,
+        CommandResult.runCommand(
+                "evidence", "blame", forkFile, "--genesis", directory.resolve("genesis.json"))
+            .assertExitCode(0)
+            .findValuesAsText("node_id"));
   }
 }

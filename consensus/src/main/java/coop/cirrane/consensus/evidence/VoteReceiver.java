@@ -9,12 +9,9 @@ import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.evidence.SignedClaim.OfVote;
-import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
-import coop.cirrane.ledger.archive.HistoryUnavailableException;
-import coop.cirrane.ledger.offense.VoteArchive;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -188,17 +185,11 @@ final class VoteReceiver {
   private void searchFinalizations(EpochView view) {
     isSearching = true;
     hasSearched = true;
-    VoteArchive archive = replica.ledger().getVoteArchive();
+
     replica
         .host()
         .offload(
-            () -> {
-              try {
-                return archive.listFinalizations(view);
-              } catch (HistoryUnavailableException e) {
-                return List.<Certificate>of(); // The nodes that get the forwarded vote search too.
-              }
-            },
+            () -> replica.ledger().listFinalizations(view),
             finalizations -> {
               isSearching = false;
               finalizations.forEach(

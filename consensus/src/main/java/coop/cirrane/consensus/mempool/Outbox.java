@@ -13,6 +13,7 @@ import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.OffenseKey;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.block.BodyPart;
+import coop.cirrane.core.block.RecordEvidence;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Snapshot;
@@ -109,7 +110,8 @@ public final class Outbox {
     }
   }
 
-  public Optional<Rejection> addEvidence(Evidence item) {
+  public Optional<Rejection> addEvidence(Evidence submitted) {
+    Evidence item = moveToCurrentEpoch(submitted);
     Optional<Rejection> rejection =
         isNewEvidence(item) ? checkEvidenceCapacity(evidence.size()) : Optional.empty();
     if (rejection.isEmpty()) {
@@ -122,7 +124,8 @@ public final class Outbox {
    * Holds evidence that this node has formed or stored. Nobody would submit it again, so no limit
    * applies: each piece names a new offender, epoch and kind.
    */
-  public void addOwnEvidence(Evidence item) {
+  public void addOwnEvidence(Evidence formed) {
+    Evidence item = moveToCurrentEpoch(formed);
     if (isNewEvidence(item)) {
       evidence.put(createKey(item), accept(item));
       storeEvidence.accept(item);
@@ -134,6 +137,11 @@ public final class Outbox {
   public boolean isNewEvidence(Evidence item) {
     return replica.getFinalizedState().isNewEvidence(item)
         && !evidence.containsKey(createKey(item));
+  }
+
+  /** Returns whether the ledger lacks an entry for it, also if it names an earlier epoch. */
+  public boolean isUnrecorded(Evidence item) {
+    return replica.getFinalizedState().isNewEvidence(moveToCurrentEpoch(item));
   }
 
   private OffenseKey createKey(Evidence item) {
@@ -186,7 +194,7 @@ public final class Outbox {
       fence = null;
     }
     if (outcome.block().header().closesEpoch()) {
-      moveEvidenceToNextEpoch(outcome); // The next epoch's leaders get all inputs.
+      moveEvidenceToNextEpoch(); // The next epoch's leaders get all inputs.
     } else if (hasEvidence) {
       evidence.values().removeIf(accepted -> !outcome.state().isNewEvidence(accepted.item()));
       sendOtherInputs(List.of(), listDueEvidence());
@@ -203,33 +211,23 @@ public final class Outbox {
             || ownFence.verify(replica.scheme(), state.epoch()));
   }
 
-  /** Evidence of records must name a voter of the snapshot in the current epoch. */
-  private void moveEvidenceToNextEpoch(BlockOutcome boundary) {
-    Snapshot next = boundary.state().epoch().snapshot();
+  private Evidence moveToCurrentEpoch(Evidence item) {
+    Snapshot current = replica.getFinalizedState().epoch().snapshot();
+    return replica
+        .ledger()
+        .findEpoch(item.epoch())
+        .map(named -> RecordEvidence.moveToEpoch(item, named.snapshot(), current))
+        .orElse(item);
+  }
+
+  private void moveEvidenceToNextEpoch() {
     List<Accepted<Evidence>> held = List.copyOf(evidence.values());
     evidence.clear();
     for (Accepted<Evidence> accepted : held) {
-      Evidence item = accepted.item();
-      if (item instanceof Evidence.OfRecords pair && pair.epoch() == boundary.epoch().number()) {
-        int nodeIndex =
-            next.indexOfVoter(boundary.epoch().snapshot().getVoterNumber(pair.offenderIndex()));
-        if (nodeIndex >= 0) {
-          item =
-              new Evidence.OfRecords(
-                  next.epoch(),
-                  nodeIndex,
-                  pair.proposalNumber(),
-                  pair.first(),
-                  pair.second(),
-                  pair.ancestry());
-        }
-      }
+      Evidence item = moveToCurrentEpoch(accepted.item());
       // An entry in the boundary block may already cover it.
       if (isNewEvidence(item)) {
         evidence.put(createKey(item), new Accepted<>(item, accepted.acceptedMs()));
-        if (!item.equals(accepted.item())) {
-          storeEvidence.accept(item);
-        }
       }
     }
   }

@@ -5,7 +5,9 @@ import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.ledger.Ledger;
+import coop.cirrane.ledger.offense.VoteArchive;
 import java.util.Optional;
 
 /** A certificate with the epoch whose nodes signed it. */
@@ -25,5 +27,21 @@ public record EpochCertificate(Epoch epoch, Certificate certificate) {
                 SignedClaim.OfVote.fromCertificate(certificate),
                 SignedClaim.OfVote.fromCertificate(other.certificate)))
         : Optional.empty();
+  }
+
+  /**
+   * Like {@link #findEvidence(EpochCertificate)}, for finalizations of different branches. If their
+   * views differ, a stored nullification may have skipped one of them.
+   */
+  public Optional<Evidence> findEvidence(EpochCertificate other, VoteArchive archive) {
+    return findEvidence(other)
+        .or(() -> other.findNullifiedEvidence(archive))
+        .or(() -> findNullifiedEvidence(archive));
+  }
+
+  private Optional<Evidence> findNullifiedEvidence(VoteArchive archive) {
+    return archive
+        .findNullification(new EpochView(epoch.number(), certificate.view()))
+        .flatMap(nullification -> findEvidence(new EpochCertificate(epoch, nullification)));
   }
 }

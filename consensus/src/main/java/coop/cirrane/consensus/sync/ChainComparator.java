@@ -121,23 +121,8 @@ public final class ChainComparator {
         .findFirst();
   }
 
-  /** Bisects for the first stored block at or after {@code epochView}. */
   private Optional<ChainSegment> findSegmentFrom(EpochView epochView) {
-    Optional<ChainSegment> found = Optional.empty();
-    long lowHeight = 1;
-    long highHeight = latestHead.header().height();
-    while (lowHeight <= highHeight) {
-      long height = (lowHeight + highHeight) >>> 1;
-      Optional<ChainSegment> segment = ledger.readChain(height, 0);
-      if (segment.isEmpty()
-          || segment.get().blocks().getFirst().header().epochView().isBefore(epochView)) {
-        lowHeight = height + 1;
-      } else {
-        found = segment;
-        highHeight = height - 1;
-      }
-    }
-    return found;
+    return ledger.findSegmentFrom(epochView, latestHead.header().height());
   }
 
   private EpochCertificate addEpoch(Head head) {

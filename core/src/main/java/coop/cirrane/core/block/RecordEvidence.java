@@ -4,6 +4,7 @@ import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.RulesVersion;
+import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.evidence.Ancestry;
 import coop.cirrane.core.evidence.EpochRecord;
 import coop.cirrane.core.evidence.Evidence;
@@ -29,6 +30,20 @@ public final class RecordEvidence {
         extension.firstProposalNumber(),
         headerLog.proveInclusion(
             extension.headerCount(), later.extension().orElseThrow().headerCount()));
+  }
+
+  /**
+   * Evidence of records must name a voter of the snapshot in the current epoch. Returns any other
+   * evidence unchanged.
+   *
+   * @param named the snapshot of the epoch that {@code evidence} names
+   */
+  public static Evidence moveToEpoch(Evidence evidence, Snapshot named, Snapshot current) {
+    if (evidence instanceof Evidence.OfRecords pair && named.epoch() < current.epoch()) {
+      int nodeIndex = current.indexOfVoter(named.getVoterNumber(pair.offenderIndex()));
+      return nodeIndex < 0 ? pair : pair.withEpoch(current.epoch(), nodeIndex);
+    }
+    return evidence;
   }
 
   /** Returns whether the offender signed both records, and whether one chain has both anchors. */

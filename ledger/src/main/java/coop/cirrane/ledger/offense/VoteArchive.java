@@ -1,14 +1,11 @@
 package coop.cirrane.ledger.offense;
 
-import coop.cirrane.core.block.ChainSegment;
-import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.table.StateChange;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -54,36 +51,6 @@ public record VoteArchive(LedgerStore store) {
   /** Deletes the nullifications of the windows before that of a pruned block. */
   public void deleteNullificationsBefore(EpochView floor) {
     store.writeState(List.of(createDeletion(NULLIFICATION_NAMESPACE, floor)));
-  }
-
-  /**
-   * Returns the stored finalizations of the window that holds {@code view}. It reads the window's
-   * blocks, after a binary search. Throws {@link HistoryUnavailableException} for a damaged block.
-   */
-  public List<Certificate> listFinalizations(EpochView view) {
-    EpochView start = view.toWindowStart();
-    long height = 1;
-    long endHeight = store.findLatestHead().map(head -> head.header().height()).orElse(0L);
-    while (height < endHeight) {
-      long middle = (height + endHeight) / 2;
-      if (store
-          .findHistoryBlock(middle)
-          .filter(block -> !block.header().epochView().isBefore(start))
-          .isPresent()) {
-        endHeight = middle;
-      } else {
-        height = middle + 1;
-      }
-    }
-    List<Certificate> finalizations = new ArrayList<>();
-    while (true) {
-      Head head = store.readChain(height, 0, 1).map(ChainSegment::head).orElse(null);
-      if (head == null || !head.header().epochView().toWindowStart().equals(start)) {
-        return finalizations;
-      }
-      finalizations.add(head.toCertificate());
-      height = head.header().height() + 1;
-    }
   }
 
   private static StateChange createDeletion(byte namespace, EpochView floor) {

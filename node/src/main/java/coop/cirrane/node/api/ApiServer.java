@@ -118,6 +118,7 @@ public final class ApiServer implements AutoCloseable {
             streamServices);
     new ProposalRoutes(node, gateway, intake, subscriptions).register(router);
     new LedgerRoutes(node, gateway).register(router);
+    new EvidenceRoutes(node, gateway).register(router);
     new ValueProofRoutes(node.archive(), gateway, monitor).register(router);
     FilterValidator filters = new FilterValidator(node, gateway, monitor);
     new EntryRoutes(node.archive(), gateway, monitor, filters).register(router);

@@ -11,12 +11,10 @@ import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.SubmissionResult;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
-import coop.cirrane.core.receipt.ChoiceConflict;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.ledger.Rejection;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
@@ -283,20 +281,8 @@ final class ProposalRoutes {
   }
 
   private ApiResponse submitEvidence(ApiRequest request) {
-    Evidence evidence = request.parseBody(Evidence.class);
-    if (node.archive().findEpoch(evidence.epoch()).isEmpty()) {
-      gateway.awaitBarrier();
-    }
-    Epoch epoch =
-        node.archive()
-            .findEpoch(evidence.epoch())
-            .orElseThrow(
-                () -> new IllegalArgumentException("the ledger has no epoch " + evidence.epoch()));
-    if (!ChoiceConflict.verifyEvidence(node.scheme(), evidence, node.archive()::findEpoch)) {
-      throw new ApiException(
-          ErrorCode.INVALID_SIGNATURE,
-          "a signature of the evidence is invalid in epoch " + epoch.number());
-    }
+    Evidence evidence =
+        new EvidenceRoutes(node, gateway).prepareEvidence(request.parseBody(Evidence.class));
     submitToReplica(replica -> replica.submitEvidence(evidence));
     return acknowledgeSubmission(new StoredSubmission.OfEvidence(evidence), null);
   }

@@ -101,7 +101,7 @@ sealed interface StoredSubmission extends Encodable {
     @Override
     public boolean resubmitIfPending(
         Replica replica, LedgerState state, Predicate<Digest> isStored) {
-      return state.isNewEvidence(evidence) && isPending(replica.submitEvidence(evidence));
+      return replica.isNewEvidence(evidence) && isPending(replica.submitEvidence(evidence));
     }
   }
 }

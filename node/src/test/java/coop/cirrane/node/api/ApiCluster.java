@@ -5,6 +5,7 @@ import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.ClientContext;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.Epoch;
@@ -12,11 +13,15 @@ import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.evidence.EpochRecord;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.range.Anchor;
+import coop.cirrane.core.range.RangeChoices;
+import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.receipt.VerifiedReceipt;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
@@ -238,6 +243,18 @@ public final class ApiCluster implements AutoCloseable {
                   4, key.sign(statement.toSignedBytes(Epoch.createFirst(genesis).id())))));
     }
     return Evidence.create(0, claims.getFirst(), claims.getLast());
+  }
+
+  /** Signs one choice of node-4 past its signer, for epoch 0. */
+  public EpochRecord signRecord(Anchor anchor, long number, Choice choice) throws IOException {
+    return new EpochRecord(
+        0,
+        RangeRecord.sign(
+            genesis.ledgerId(),
+            anchor,
+            RangeChoices.of(Map.of(number, choice)),
+            4,
+            SigningKeys.read(configs.get(4).signingKeyFile()).toEd25519Key()));
   }
 
   public HttpRequest.Builder startRequest(int index, String target) {
