@@ -128,7 +128,7 @@ public final class ExportCommand implements Callable<Integer> {
         new EntryQuery(
             fromIndex,
             1,
-            false,
+            EntryQuery.Kind.ANY,
             memberId,
             type,
             key,

@@ -136,23 +136,23 @@ class BlameCommandTest {
 
   @Test
   void aNullificationNamesTheSignersOfAForkOfDifferentViews() throws IOException {
-    Head first = createHead("a", 3, 0, 1, 2, 3, 4);
-    Head second = createHead("b", Views.WINDOW_LENGTH, 1, 2, 3, 4, 5);
-    Certificate nullification = createNullification(2, 0, 2, 3, 4, 5);
+    Head first = createHead("a", 32, 0, 1, 2, 3, 4);
+    Head second = createHead("b", 64, 1, 2, 3, 4, 5);
+    Certificate nullification = createNullification(32, 0, 2, 3, 4, 5);
     List<String> expected = IntStream.of(0, 2, 3, 4).mapToObj(TestNetwork::getNodeId).toList();
     assertTrue(
         blame(first, second)
             .assertExitCode(1)
             .get("explanation")
             .asText()
-            .contains("/v1/epochs/0/nullifications/3"));
+            .contains("/v1/epochs/0/nullifications/32"));
     assertTrue(
-        blame(first, second, createNullification(4, 0, 2, 3, 4, 5))
+        blame(first, second, createNullification(33, 0, 2, 3, 4, 5))
             .assertExitCode(1)
             .get("offenders")
             .isEmpty());
     assertTrue(
-        blame(first, second, createNullification(2, 2, 3))
+        blame(first, second, createNullification(32, 2, 3))
             .assertExitCode(1)
             .get("error")
             .asText()

@@ -31,7 +31,7 @@ final class HeldRecords {
   private final Map<String, Deque<HeldRecord>> finishedBySender = new HashMap<>();
   private final PeerByteQuota ownQuota =
       new PeerByteQuota(32 << 10, SubmittedRecord.MAX_BYTES_PER_SIGNER, 16 << 20);
-  private final PeerByteQuota relayQuota = new PeerByteQuota(32 << 10, 1 << 20, 16 << 20);
+  private final PeerByteQuota relayQuota = new PeerByteQuota(32 << 10, 512 << 10, 16 << 20);
 
   HeldRecords(SignatureLog log) {
     this.log = log;
@@ -79,13 +79,7 @@ final class HeldRecords {
     }
     recordsByVoter.put(added.voterNumber, added);
     if (!added.isLogged) {
-      // A block usually records it before the write.
-      log.addEntry(
-          () -> {
-            added.isLogged = !added.isReleased;
-            return added.isLogged ? added.toLogEntry() : null;
-          },
-          true);
+      log.addRecord(added);
     }
     return true;
   }
@@ -105,7 +99,7 @@ final class HeldRecords {
         finishedBySender.computeIfAbsent(held.senderId, _ -> new ArrayDeque<>());
     finished.add(held);
     if (held.nextNumber < 0) {
-      log.addEntry(() -> held.isReleased ? null : held.toLogEntry(), false);
+      log.addRecord(held);
     }
     while (finished.stream().mapToInt(HeldRecord::estimateByteCount).sum() > MAX_FINISHED_BYTES) {
       releaseRecord(finished.getFirst());
@@ -123,8 +117,6 @@ final class HeldRecords {
     } else {
       getQuota(held).releaseBytes(held.senderId, held.estimateByteCount());
     }
-    if (held.isLogged) {
-      log.addEntry(new LogEntry.ReleasedRecord(held.sequence), false);
-    }
+    log.removeRecord(held);
   }
 }

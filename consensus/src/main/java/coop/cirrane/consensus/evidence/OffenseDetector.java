@@ -8,6 +8,7 @@ import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.mempool.Outbox;
 import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.core.Limits;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.SignedClaim;
@@ -21,7 +22,6 @@ import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.engine.BlockOutcome;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +39,8 @@ public final class OffenseDetector {
   private final VoteReceiver receiver;
   private final RecordHolder records;
 
-  /** A power loss can leave evidence of an epoch that the ledger then lacks. */
-  private final List<Evidence> restoredEvidence = new ArrayList<>();
+  /** A power loss can leave entries of an epoch that the ledger then lacks. */
+  private List<LogEntry> laterEntries = new ArrayList<>();
 
   private @Nullable CurrentEpoch current;
 
@@ -69,20 +69,21 @@ public final class OffenseDetector {
     if (isFirst) {
       log.replayEntries(this::restoreEntry);
       records.finishRestoring();
+    } else {
+      List<LogEntry> entries = laterEntries;
+      laterEntries = new ArrayList<>();
+      entries.forEach(this::restoreEntry);
     }
-    Predicate<Evidence> isDue = evidence -> evidence.epoch() <= started.getNumber();
-    restoredEvidence.stream().filter(isDue).forEach(outbox::addOwnEvidence);
-    restoredEvidence.removeIf(isDue);
   }
 
   private void restoreEntry(LogEntry entry) {
     switch (entry) {
-      case LogEntry.WindowEntry part -> {
-        if (part.getEpochView().epoch() <= getCurrent().getNumber()) {
+      case LogEntry.WindowEntry part when part.getEpochView().epoch() <= getCurrent().getNumber() ->
           votes.restoreEntry(part);
-        }
-      }
-      case LogEntry.PendingEvidence(Evidence evidence) -> restoredEvidence.add(evidence);
+      case LogEntry.PendingEvidence(Evidence evidence)
+          when evidence.epoch() <= getCurrent().getNumber() ->
+          outbox.addOwnEvidence(evidence);
+      case LogEntry.WindowEntry _, LogEntry.PendingEvidence _ -> laterEntries.add(entry);
       case LogEntry.DeferredVote(String senderId, Message.Vote vote) ->
           receiver.deferMessage(senderId, vote);
       case LogEntry.ForwardedVote vote -> forwarder.keepVote(vote);
@@ -97,7 +98,9 @@ public final class OffenseDetector {
 
   /** Takes the signatures of any message, also from an ignored node or during a replay. */
   public void onMessage(String peerId, Message message) {
-    if (message.epoch() < 0 || getCurrent().getNodeIndex(peerId) < 0) {
+    if (message.epoch() < 0
+        || message.epoch() > Limits.MAX_JSON_INTEGER
+        || getCurrent().getNodeIndex(peerId) < 0) {
       return;
     }
     switch (message) {
@@ -182,8 +185,8 @@ public final class OffenseDetector {
         votes.getByteCount() + records.countBytes(),
         () ->
             Streams.concat(
-                Stream.concat(outbox.streamEvidence(), restoredEvidence.stream())
-                    .map(LogEntry.PendingEvidence::new),
+                laterEntries.stream(),
+                outbox.streamEvidence().map(LogEntry.PendingEvidence::new),
                 votes.takeCarriedEntries(),
                 receiver.streamCarriedEntries(),
                 forwarder.streamKeptVotes(),

@@ -1,14 +1,14 @@
 package coop.cirrane.consensus.evidence;
 
 import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.DecodingException;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the held signatures in batches, so that a restart of their holder hides no offense.
@@ -22,6 +22,9 @@ final class SignatureLog {
   /** The urgent writes that a node without load makes in the steps that request them. */
   private static final int MAX_BURST_COUNT = 32;
 
+  /** Only a flood reaches it within the interval. */
+  private static final int MAX_UNWRITTEN_BYTES = 1 << 20;
+
   /** A generation ends at this size within the retention period, and at the second one after it. */
   private static final long MAX_GENERATION_BYTES = 4 << 20;
 
@@ -29,7 +32,12 @@ final class SignatureLog {
 
   private final ReplicaContext replica;
   private final RetentionClock clock;
-  private final List<Supplier<@Nullable LogEntry>> unwrittenEntries = new ArrayList<>();
+
+  /** A block usually holds one of these before the write, which then omits it. */
+  private final Set<HeldRecord> unwrittenRecords = new LinkedHashSet<>();
+
+  private ByteWriter unwrittenEntries = new ByteWriter();
+  private int unwrittenCount;
   private boolean isUrgent;
   private long writtenMs = ReplicaContext.NEVER_MS;
 
@@ -64,35 +72,54 @@ final class SignatureLog {
   }
 
   void addEntry(LogEntry entry, boolean isEntryUrgent) {
-    addEntry(() -> entry, isEntryUrgent);
-  }
-
-  /** {@code createEntry} runs at the write, and returns null if that has become unnecessary. */
-  void addEntry(Supplier<@Nullable LogEntry> createEntry, boolean isEntryUrgent) {
-    unwrittenEntries.add(createEntry);
+    unwrittenEntries.write(entry);
+    unwrittenCount++;
     isUrgent |= isEntryUrgent;
   }
 
+  /** Writes the state that the record has at the next write. */
+  void addRecord(HeldRecord held) {
+    unwrittenRecords.add(held);
+    isUrgent |= !held.isLogged;
+  }
+
+  void removeRecord(HeldRecord held) {
+    unwrittenRecords.remove(held);
+    if (held.isLogged) {
+      addEntry(new LogEntry.ReleasedRecord(held.sequence), false);
+    }
+  }
+
   void writeIfDue() {
-    if (unwrittenEntries.isEmpty()) {
+    if (unwrittenCount == 0 && unwrittenRecords.isEmpty()) {
       return;
     }
     long nowMs = replica.getNowMs();
     if (isUrgent && burstRefilledMs - nowMs <= (MAX_BURST_COUNT - 1) * WRITE_INTERVAL_MS) {
       burstRefilledMs = Math.max(burstRefilledMs, nowMs) + WRITE_INTERVAL_MS;
       writeEntries();
-    } else if (nowMs - writtenMs >= WRITE_INTERVAL_MS) {
+    } else if (nowMs - writtenMs >= WRITE_INTERVAL_MS
+        || unwrittenEntries.size() >= MAX_UNWRITTEN_BYTES) {
       writeEntries();
     }
   }
 
   void writeEntries() {
-    List<LogEntry> entries =
-        unwrittenEntries.stream().map(Supplier::get).filter(Objects::nonNull).toList();
-    unwrittenEntries.clear();
+    for (HeldRecord held : unwrittenRecords) {
+      held.isLogged = true;
+      addEntry(held.toLogEntry(), false);
+    }
+    unwrittenRecords.clear();
     isUrgent = false;
-    if (!entries.isEmpty()) {
-      byte[] chunk = LogEntry.encodeAll(entries);
+    if (unwrittenCount > 0) {
+      byte[] chunk =
+          new ByteWriter()
+              .writeByte(LogEntry.FORMAT_VERSION)
+              .writeCount(unwrittenCount)
+              .writeFixed(unwrittenEntries)
+              .toBytes();
+      unwrittenEntries = new ByteWriter();
+      unwrittenCount = 0;
       writtenMs = replica.getNowMs();
       generationByteCount += chunk.length;
       replica.host().appendSignatures(chunk, false);

@@ -103,17 +103,25 @@ final class VoteReceiver {
       OfVote held = window.verifier.createVote(signerIndex, vote.statement(), vote.signature());
       table.addVote(window, signerIndex, held, true);
     }
+    table.removeIfUnused(window);
     return true;
   }
 
-  /** Returns false if the vote must wait. A sender that is ignored can still incriminate itself. */
+  /** Returns false if the vote must wait. */
   private boolean tryAddForwardedVote(String senderId, long epochNumber, OfVote vote) {
-    Statement statement = vote.statement();
-    CurrentEpoch current = getCurrent.get();
-    VoteWindow window = findWindow(senderId, new EpochView(epochNumber, statement.view()));
+    VoteWindow window = findWindow(senderId, new EpochView(epochNumber, vote.statement().view()));
     if (window == null) {
       return false;
     }
+    boolean isHandled = tryCheckVote(senderId, window, vote);
+    table.removeIfUnused(window);
+    return isHandled;
+  }
+
+  /** Returns false if the vote must wait. A sender that is ignored can still incriminate itself. */
+  private boolean tryCheckVote(String senderId, VoteWindow window, OfVote vote) {
+    Statement statement = vote.statement();
+    CurrentEpoch current = getCurrent.get();
     Epoch epoch = window.verifier.epoch;
     if (!vote.attestation().fitsNodeCount(epoch.snapshot().nodeCount())
         || vote.attestation().streamSigners().count() != 1) {
@@ -148,7 +156,7 @@ final class VoteReceiver {
     } else if (table.addVote(window, signerIndex, vote, !mayBeRepeat)
         && isAggregator
         && !(mayBeRepeat && current.isAggregator(current.getNodeIndex(senderId)))) {
-      forwarder.addBroadcast(epochNumber, vote);
+      forwarder.addBroadcast(epoch.number(), vote);
     }
     return true;
   }

@@ -185,8 +185,7 @@ final class VoteTable implements EpochVerifier.Listener {
     if (!holdVote(window, signerIndex, vote, isForwardable)) {
       return false;
     }
-    log.addEntry(
-        window.createEntry(signerIndex, vote), !window.namesProposedBlock(vote.statement()));
+    log.addEntry(window.createEntry(signerIndex, vote), window.isUnexpected(vote.statement()));
     evictIfFull();
     return true;
   }
@@ -221,9 +220,14 @@ final class VoteTable implements EpochVerifier.Listener {
   private void removeIfEarly(EarlyVote vote) {
     if (isEarly(vote.window)) {
       vote.window.removeVote(vote.signerIndex, vote.statement);
-      if (vote.window.isEmpty()) {
-        windows.remove(vote.window.start, vote.window);
-      }
+      removeIfUnused(vote.window);
+    }
+  }
+
+  /** A sender can name any number of windows that the chain has not reached. */
+  void removeIfUnused(VoteWindow window) {
+    if (window.isEmpty() && isEarly(window)) {
+      windows.remove(window.start, window);
     }
   }
 

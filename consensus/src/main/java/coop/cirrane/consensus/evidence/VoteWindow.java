@@ -214,6 +214,11 @@ final class VoteWindow {
     return proposalsByView.containsEntry(statement.view(), statement.blockHash());
   }
 
+  /** Returns whether neither a proposal nor another signer names what a held vote does. */
+  boolean isUnexpected(Statement statement) {
+    return !namesProposedBlock(statement) && votedStatements.count(statement) == 1;
+  }
+
   boolean namesCommittedBlock(Statement statement) {
     return statement.blockHash().equals(committedHashesByView.get(statement.view()));
   }
