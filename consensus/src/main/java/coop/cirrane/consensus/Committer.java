@@ -46,7 +46,7 @@ final class Committer {
   /** Requires a segment that the epoch of {@code instance} has finalized. */
   void commitSegment(EpochInstance instance, ChainSegment segment) {
     Certificate finalization = segment.head().toCertificate();
-    instance.addVerifiedCertificate(finalization);
+    instance.certificateReceiver.addVerifiedCertificate(finalization);
     for (Block block : segment.blocks()) {
       LedgerState state = replica.getFinalizedState();
       if (shared.findFork().isPresent()

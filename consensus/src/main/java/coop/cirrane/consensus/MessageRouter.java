@@ -59,9 +59,13 @@ final class MessageRouter {
           shared.blockServer.serveBlock(peerId, request.blockHash(), instance.tree);
       case Message.ClockQuery query -> shared.clockProbe.onQuery(peerId, query);
       case Message.BarrierQuery query ->
-          instance.answerBarrier(query).ifPresent(reply -> sendReply(context, peerId, reply));
+          instance
+              .status
+              .answerBarrier(query)
+              .ifPresent(reply -> sendReply(context, peerId, reply));
       case Message.RecoveryQuery query -> {
         instance
+            .status
             .answerRecovery(senderIndex, query)
             .ifPresent(reply -> sendReply(context, peerId, reply));
         shared.offenses.scheduleResend(peerId);
@@ -114,14 +118,14 @@ final class MessageRouter {
       }
       case Message.BarrierReply reply -> {
         if (shared.barriers.isAwaited(senderIndex, reply)) {
-          instance.addCertificates(senderIndex, reply.certificates());
+          instance.certificateReceiver.addCertificates(senderIndex, reply.certificates());
           shared.barriers.onReply(senderIndex, reply, instance.certificates);
           instance.context.requestAdvance();
         }
       }
       case Message.RecoveryReply reply -> {
         if (shared.recovery.onReply(senderIndex, reply)) {
-          instance.addCertificates(senderIndex, reply.certificates());
+          instance.certificateReceiver.addCertificates(senderIndex, reply.certificates());
           instance.context.requestAdvance();
         }
       }
@@ -130,7 +134,7 @@ final class MessageRouter {
           shared.chainSync.onHeightClaimed(
               instance.context.getNodeId(senderIndex), status.finalizedHeight());
         }
-        instance.onMessage(senderIndex, message);
+        instance.messages.onMessage(senderIndex, message);
       }
     }
   }

@@ -202,12 +202,12 @@ public final class Replica {
   }
 
   public ReplicaStatus getStatus() {
-    return getLoop().getInstance().getStatus();
+    return getLoop().getInstance().status.getStatus();
   }
 
   /** Returns why this node refuses every submission at present, if it does. */
   public Optional<Rejection> checkAvailability() {
-    if (getLoop().getInstance().getPhase() == ReplicaStatus.Phase.READY) {
+    if (getLoop().getInstance().status.getPhase() == ReplicaStatus.Phase.READY) {
       return Optional.empty();
     }
     ReplicaStatus status = getStatus();

@@ -40,6 +40,8 @@ final class SharedComponents {
   final OwnFence fence;
   final RecordCaster recordCaster;
 
+  long nullifiedWindowCount;
+
   private Optional<ChainComparator.Fork> fork = Optional.empty();
 
   SharedComponents(ReplicaContext replica, List<JournalRecord> journalRecords) {

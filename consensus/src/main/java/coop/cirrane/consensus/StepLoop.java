@@ -55,7 +55,7 @@ final class StepLoop {
     router = new MessageRouter(shared, committer);
     pruner = new Pruner(replica, shared.recovery);
 
-    instance = createInstance(EpochInstance.CarriedState.createInitial());
+    instance = createInstance();
   }
 
   void start() {
@@ -130,7 +130,7 @@ final class StepLoop {
       advanceEpoch();
     }
     if (!instance.context.isOpen()) {
-      instance = createInstance(instance.exportCarriedState());
+      instance = createInstance();
       startInstance();
     } else if (isAdvanceDue) {
       shared.barriers.completeRounds();
@@ -151,9 +151,9 @@ final class StepLoop {
     instance.proposeIfDue();
   }
 
-  private EpochInstance createInstance(EpochInstance.CarriedState carried) {
+  private EpochInstance createInstance() {
     EpochContext context = createContext(replica.getFinalizedState().epoch());
-    return new EpochInstance(context, shared, carried);
+    return new EpochInstance(context, shared);
   }
 
   private EpochContext createContext(Epoch epoch) {
@@ -220,7 +220,7 @@ final class StepLoop {
         nowMs - tickMs, instance.context.isLeader(instance.certificates.getCurrentWindow()));
     tickMs = nowMs;
     shared.chainSync.tick(
-        instance.context, instance.certificates, !instance.getPhase().isUpToDate());
+        instance.context, instance.certificates, !instance.status.getPhase().isUpToDate());
     shared.recovery.tick().ifPresent(instance::enableSigning);
     shared.forkDetector.tick(instance.context);
     if (nowMs - maintenanceMs >= Tuning.MAINTENANCE_INTERVAL_MS) {

@@ -34,6 +34,7 @@ public final class EpochContext {
   private LeaderTargets targets = new LeaderTargets(0, 0, 0);
   private boolean isOpen = true;
   private boolean isAdvanceRequested;
+  private boolean isAdvanceScheduled;
   private boolean isReplaying;
 
   public EpochContext(
@@ -120,6 +121,19 @@ public final class EpochContext {
   /** Makes the step loop take every action that the state allows, when the current step ends. */
   public void requestAdvance() {
     isAdvanceRequested = true;
+  }
+
+  /** Advances in a later step, so that one advance follows all the messages that are queued. */
+  public void scheduleAdvance() {
+    if (!isAdvanceScheduled) {
+      isAdvanceScheduled = true;
+      runLater(
+          0,
+          () -> {
+            isAdvanceScheduled = false;
+            requestAdvance();
+          });
+    }
   }
 
   /** Returns whether {@link #requestAdvance} was called since the last call of this method. */

@@ -286,7 +286,7 @@ public final class InputPipeline {
   }
 
   /** Sends this node's block. {@code nextLeaderIndex} gets its own copy first, unless it is -1. */
-  public void sendBlock(SignedBlock signed, List<Certificate> justification, int nextLeaderIndex) {
+  void sendBlock(SignedBlock signed, List<Certificate> justification, int nextLeaderIndex) {
     if (lastBuilt != null && lastBuilt.hash().equals(signed.block().hash())) {
       lastBuilt.body().sendBlock(signed, justification, nextLeaderIndex);
     } else {

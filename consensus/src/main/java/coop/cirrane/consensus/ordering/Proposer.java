@@ -1,7 +1,9 @@
 package coop.cirrane.consensus.ordering;
 
 import coop.cirrane.consensus.casting.ConsentCollector;
+import coop.cirrane.consensus.host.BlockStage;
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.LeaderTargets;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.mempool.Mempool;
@@ -14,6 +16,7 @@ import coop.cirrane.consensus.safety.TailBlocks;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.sync.BlockBudget;
 import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.block.UpgradeConsent;
 import coop.cirrane.core.codec.Digest;
@@ -25,8 +28,8 @@ import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.engine.EngineState;
+import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +47,6 @@ public final class Proposer {
   private final Mempool mempool;
   private final InputPipeline pipeline;
   private final ConsentCollector consents;
-  private final Consumer<PendingBlock> onProposed;
 
   private @Nullable PendingBlock lastProposal;
   private long lastAbandonedWindow = -1;
@@ -65,8 +67,7 @@ public final class Proposer {
       Pacemaker pacemaker,
       BlockClock clock,
       InputPipeline pipeline,
-      ConsentCollector consents,
-      Consumer<PendingBlock> onProposed) {
+      ConsentCollector consents) {
     this.context = context;
     this.certificates = certificates;
     this.tree = tree;
@@ -77,7 +78,6 @@ public final class Proposer {
     mempool = pipeline.getMempool();
     this.pipeline = pipeline;
     this.consents = consents;
-    this.onProposed = onProposed;
   }
 
   /** Notes a possible proposal from before the restart. This node does not continue that window. */
@@ -323,12 +323,36 @@ public final class Proposer {
                   new SignedBlock(block, result.ed25519().orElseThrow()), executed);
           lastProposal = pending;
           pacer.onBlockSent();
-          onProposed.accept(pending);
+          sendBlock(pending);
         },
         () -> {
           isSigning = false;
           onEarlierProposal(statement.window());
           lastProposal = null;
         });
+  }
+
+  private void sendBlock(PendingBlock pending) {
+    BlockHeader header = pending.header();
+    // A commit during the signing can have dropped the parent.
+    boolean hasParent = tree.isChildOfCommitted(header) || tree.find(header.parentHash()) != null;
+    if (hasParent && header.view() >= certificates.getCurrentView()) {
+      List<Certificate> justification = certificates.getJustification(header);
+      long window = Views.getWindow(header.view());
+      LeaderTargets targets = context.getTargets();
+      // The next leader needs the last block as soon as possible.
+      boolean isHandoff =
+          window == targets.currentWindow()
+              && targets.lastWindow() > window
+              && !context.isLeader(window + 1);
+      pipeline.sendBlock(
+          pending.signed, justification, isHandoff ? context.schedule.getLeader(window + 1) : -1);
+      context.replica.listener().onBlockReceived(header);
+      tree.add(pending);
+      if (!header.isTail()) {
+        context.replica.listener().onBlockStage(header.view(), BlockStage.EXECUTED);
+      }
+    }
+    context.requestAdvance();
   }
 }

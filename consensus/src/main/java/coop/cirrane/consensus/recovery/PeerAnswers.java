@@ -59,7 +59,7 @@ final class PeerAnswers {
       roundsSinceQuorum++;
     }
     boolean isFullRound = ++roundCount % FULL_ROUND_PERIOD == 0;
-    if (!isReady || isFullRound || isAnswerOutstanding()) {
+    if (!isReady || isFullRound || roundsSinceQuorum <= Tuning.RECOVERY_DISCOVERY_ROUND_COUNT) {
       sendQueries(isReady, isFullRound);
     }
     return true;
@@ -109,12 +109,6 @@ final class PeerAnswers {
   /** Returns whether nothing has committed for the stall timeout since a quorum answered. */
   boolean isStalled() {
     return Math.min(roundsSinceQuorum, roundsSinceCommit) > Tuning.RECOVERY_STALL_ROUND_COUNT;
-  }
-
-  /** Returns whether a reachable honest node may not have answered yet. */
-  boolean isAnswerOutstanding() {
-    return answeredNodes.cardinality() < context.getNodeCount()
-        && roundsSinceQuorum <= Tuning.RECOVERY_DISCOVERY_ROUND_COUNT;
   }
 
   long getRoundCount() {

@@ -332,9 +332,7 @@ public final class Recovery {
   }
 
   private boolean isQuerying(Attempt current) {
-    return !isComplete()
-        || current.answers.isAnswerOutstanding()
-        || current.audit.isAudited(current.parts.certificates().getCurrentView());
+    return !isComplete() || current.audit.isAudited(current.parts.certificates().getCurrentView());
   }
 
   private void onRoundStarted(Attempt current) {

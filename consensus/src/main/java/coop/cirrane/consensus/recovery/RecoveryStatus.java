@@ -100,9 +100,13 @@ public record RecoveryStatus(
       return "The node is fetching the final blocks after height %s."
           .formatted(parts.context().replica.getFinalizedState().height());
     }
-    if (!(parts.context().replica.getFinalizedState() instanceof EngineState)
-        && weights.readyWeight() >= quorum.commitWeight()) {
-      return "The node waits for the upgrade to rules version 4, before which it cannot rejoin.";
+    if (!(parts.context().replica.getFinalizedState() instanceof EngineState)) {
+      if (hasJournal) {
+        return "The node waits for the upgrade to rules version 4, or resumes from its journal after 4 s without a commit.";
+      }
+      if (weights.readyWeight() >= quorum.commitWeight()) {
+        return "The node waits for the upgrade to rules version 4, before which it cannot rejoin.";
+      }
     }
     if (hasJournal || !answers.isStalled()) {
       return "The node waits for the other nodes to commit its fence.";

@@ -13,7 +13,6 @@ import coop.cirrane.ledger.InvalidBlockException;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.engine.BlockOutcome;
-import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.ledger.table.StateChange;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -128,7 +127,7 @@ public final class BlockTree {
    */
   private boolean executeWithinLimits(PendingBlock pending, LedgerState parentState) {
     try {
-      if ((hasEarlierInputs(pending.block(), parentState) || !hasCapacity(pending))
+      if ((hasEarlierInputs(pending.block()) || !hasCapacity(pending))
           && !computeCertifiedHashes().contains(pending.hash())) {
         return false;
       }
@@ -140,10 +139,8 @@ public final class BlockTree {
     return true;
   }
 
-  private static boolean hasEarlierInputs(Block block, LedgerState parentState) {
-    return !(parentState instanceof EngineState)
-        && !block.hasParts()
-        && block.getBody().countInputs() > 0;
+  private static boolean hasEarlierInputs(Block block) {
+    return !block.hasParts() && block.getBody().countInputs() > 0;
   }
 
   private ExecutedBlock executeBlock(PendingBlock pending, LedgerState parentState)

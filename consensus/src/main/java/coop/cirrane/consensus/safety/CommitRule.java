@@ -55,7 +55,7 @@ public final class CommitRule {
   }
 
   /** Returns the stored finalization of another block at the view of {@code certificate}. */
-  public static Optional<Certificate> findRivalFinalization(
+  public static Optional<Certificate> findConflictingFinalization(
       Certificate certificate, CertificateStore certificates) {
     return certificates
         .findFinalization(certificate.view())

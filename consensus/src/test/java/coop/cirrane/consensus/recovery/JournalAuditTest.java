@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.signing.JournalRecord;
+import coop.cirrane.core.ballot.Sheet;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.evidence.SignedClaim;
@@ -17,6 +18,7 @@ import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.ledger.TestNetwork;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -96,7 +98,14 @@ class JournalAuditTest {
     Certificate ofOthers = node.createCertificate(Statement.createNullify(33), 1, 2, 3, 4, 5);
     node.recovery.checkCertificate(ofOthers);
     assertTrue(
-        node.expose(4, List.of(ofOthers), List.of(node.signVote(Statement.createNullify(64), 1))));
+        node.expose(
+            4,
+            List.of(ofOthers),
+            List.of(
+                node.signVote(Statement.createNullify(64), 1),
+                new SignedClaim.OfSheet(
+                    new Sheet(Digest.ZERO, TestNetwork.parseChoices("y")),
+                    node.signVote(NULLIFY, 0).attestation()))));
     assertStale(false);
   }
 

@@ -161,7 +161,9 @@ class RejoinTest {
   @ValueSource(booleans = {false, true})
   void beforeTheUpgradeANodeSubmitsNothingAndVotesOnlyWithItsJournal(boolean hasJournal) {
     RecoveryFixture oldNode = new RecoveryFixture(RulesVersion.THIRD);
-    oldNode.start(hasJournal ? NEW_JOURNAL : List.of()).answer(ALL_NODES);
+    oldNode.start(hasJournal ? NEW_JOURNAL : List.of()).answer(0, 1, 2, 3, 4);
+    assertEquals(hasJournal, oldNode.getStatus().description().contains("waits for the upgrade"));
+    oldNode.answer(6, true, 0); // The ready nodes now hold exactly a commit quorum.
     assertTrue(oldNode.getStatus().description().contains("waits for the upgrade"));
 
     oldNode.runRounds(STALL_ROUND_COUNT);

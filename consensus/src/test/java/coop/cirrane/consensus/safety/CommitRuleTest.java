@@ -100,7 +100,7 @@ class CommitRuleTest {
   }
 
   private Optional<Certificate> findRival(Statement statement) {
-    return CommitRule.findRivalFinalization(
+    return CommitRule.findConflictingFinalization(
         fixture.createCertificate(statement), fixture.certificates);
   }
 

@@ -12,6 +12,7 @@ import coop.cirrane.core.api.VersionStatus;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.Release;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.UnsupportedRulesException;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -116,13 +117,13 @@ class CharterStatusTest {
           () ->
               getJson("/v1/version", VersionStatus.class)
                   .readiness()
-                  .equals(List.of(new VersionStatus.Readiness(3, 90))));
+                  .equals(List.of(new VersionStatus.Readiness(RulesVersion.LATEST, 90))));
       SignedProposal upgrade =
           cluster.createProposal(
               cluster.getMemberKey(1),
               ProposalType.CHARTER_CHANGE,
               "rules_version",
-              "{\"rules_version\":4}",
+              "{\"rules_version\":" + (RulesVersion.LATEST + 1) + "}",
               600_000);
       var _ = cluster.post(0, "/v1/proposals", upgrade);
       IntStream.range(0, 4).forEach(index -> castYesPastThePolicy(cluster.getNode(index), upgrade));
@@ -139,7 +140,7 @@ class CharterStatusTest {
       assertTrue(
           assertInstanceOf(UnsupportedRulesException.class, failure)
               .getMessage()
-              .contains("rules_version 4"));
+              .contains("rules_version " + (RulesVersion.LATEST + 1)));
     }
   }
 

@@ -30,6 +30,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 
@@ -53,8 +55,8 @@ final class ReleasedCluster implements AutoCloseable {
 
   private final Path directory;
   private final Resources resources = new Resources();
-  private final List<NodeConfig> configs = new ArrayList<>();
-  private final List<CirraneClient> clients = new ArrayList<>();
+  private final NodeConfig[] configs = new NodeConfig[NODE_COUNT];
+  private final CirraneClient[] clients = new CirraneClient[NODE_COUNT];
   private final JsonNode proposalIds;
   final Genesis genesis;
   final Head lastHead;
@@ -108,24 +110,32 @@ final class ReleasedCluster implements AutoCloseable {
   }
 
   void startNodes() throws IOException {
-    TestSupport.lockFixturePorts(resources, "fixture");
-    for (int index = 0; index < NODE_COUNT; index++) {
+    startNodes(0, 1, 2, 3);
+  }
+
+  void startNodes(int... nodeIndexes) throws IOException {
+    if (Stream.of(configs).allMatch(Objects::isNull)) {
+      TestSupport.lockFixturePorts(resources, "fixture");
+    }
+    for (int index : nodeIndexes) {
       Path nodeDirectory = directory.resolve("nodes/node-00" + index);
       Files.writeString(
           nodeDirectory.resolve("policy.yaml"), POLICY.formatted(index == 0 ? "no" : "yes"));
       NodeConfig config = NodeConfig.read(nodeDirectory.resolve(NodeConfig.FILE_NAME));
-      configs.add(config);
+      configs[index] = config;
       resources.add(CirraneNode.start(config, clock));
-      clients.add(
+      clients[index] =
           resources.add(
-              new CirraneClient(
-                  resources.add(new ClientContext(genesis)),
-                  List.of(URI.create("http://" + config.api().listenAddress())))));
+              new CirraneClient(resources.add(new ClientContext(genesis)), List.of(getUrl(index))));
     }
   }
 
+  URI getUrl(int nodeIndex) {
+    return URI.create("http://" + configs[nodeIndex].api().listenAddress());
+  }
+
   CirraneClient getClient(int nodeIndex) {
-    return clients.get(nodeIndex);
+    return clients[nodeIndex];
   }
 
   /** Returns the result that the operator's route reports. */
@@ -134,7 +144,7 @@ final class ReleasedCluster implements AutoCloseable {
         .callOperatorRoute(
             BallotRoutes.PATH,
             Map.of("vote", vote, "proposal_ids", List.of(getProposalId(name).toHex())),
-            SecretFiles.read(configs.get(nodeIndex).api().operatorTokenFile()).strip(),
+            SecretFiles.read(configs[nodeIndex].api().operatorTokenFile()).strip(),
             TIMEOUT)
         .join()
         .at("/results/0/result")
