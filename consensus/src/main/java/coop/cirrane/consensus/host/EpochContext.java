@@ -4,10 +4,7 @@ import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.signing.SigningResult;
-import coop.cirrane.core.epoch.Attestation;
 import coop.cirrane.core.epoch.Epoch;
-import coop.cirrane.core.epoch.NodeSet;
-import coop.cirrane.crypto.BlsSignature;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -252,13 +249,5 @@ public final class EpochContext {
         task.run();
       }
     };
-  }
-
-  /**
-   * Returns one node's BLS signature as an aggregate. It stays uncompressed until it is encoded.
-   */
-  public Attestation toAttestation(int signerIndex, BlsSignature signature) {
-    return new Attestation.Aggregate(
-        NodeSet.of(getNodeCount(), IntStream.of(signerIndex)), signature);
   }
 }
