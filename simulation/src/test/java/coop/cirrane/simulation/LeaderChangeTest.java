@@ -8,6 +8,7 @@ import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.host.ReplicaConfig;
+import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.consensus.protocol.SubmittedRecord;
@@ -235,6 +236,35 @@ class LeaderChangeTest extends ClusterTest {
     long gapMs = measureMaxGapMs(height);
     assertTrue(gapMs < 350, "no block for " + gapMs + " ms");
     assertEquals(3, countNullifiedWindows(cluster.getNode(schedule.getLeader(window + 3))));
+  }
+
+  /** It misses the nullification when that forms, and its own requests reach no holder. */
+  @Test
+  void aLeaderGetsTheCertificateThatStartsItsWindowFromWaitingNodes() {
+    start(createOptions(1, 7));
+    rotateLeaderUntil(leader -> !isNextLeader(leader));
+    long window = getWindow() + 1;
+    SimulatedNode successor = cluster.getNode(new Schedule(getEpoch()).getLeader(window));
+    long healMs = cluster.getWallTimeMs() + 170;
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, receiver, message) ->
+                !(sender.equals(successor) && message instanceof Message.CertificateRequest)
+                    && !(receiver.equals(successor)
+                        && carries(message, VoteKind.NULLIFY)
+                        && cluster.getWallTimeMs() < healMs));
+    cluster.getLeader().execute(Replica::yieldLeadership);
+    SignedProposal proposal = createProposal(LIFETIME);
+    Message escalation = new Message.InputEscalation(0, Inputs.ofProposals(List.of(proposal)));
+    cluster
+        .getNodes()
+        .forEach(node -> node.execute(replica -> replica.onMessage(successor.getId(), escalation)));
+    successor.execute(replica -> replica.submitProposal(proposal));
+
+    assertOutcome(Outcome.PASSED, proposal);
+    assertEquals(
+        window, Views.getWindow(getPage(successor, proposal).batch().openingHeader().view()));
   }
 
   @Test

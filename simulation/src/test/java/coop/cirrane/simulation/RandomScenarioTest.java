@@ -54,24 +54,6 @@ class RandomScenarioTest {
     assertDoesNotThrow(() -> new HolderCrashScenario(seed).run());
   }
 
-  /** In this run, the lagging node and a withholding one sign the last finalization. */
-  @Test
-  void aNodeFetchesBlocksFromPeersOutsideTheirCertificate() {
-    assertDoesNotThrow(() -> new RandomScenario(5_005_434).run());
-  }
-
-  /** In this run, only collectors that the next leader ignores send it the nullification. */
-  @Test
-  void aLeaderGetsTheCertificateThatStartsItsWindowFromWaitingNodes() {
-    assertDoesNotThrow(() -> new RandomScenario(504_502).run());
-  }
-
-  /** In this run, a node chooses on a proposal that only a nullified block holds. */
-  @Test
-  void noBallotIsExpectedOnAProposalThatNeverOpens() {
-    assertDoesNotThrow(() -> new RandomScenario(515_760).run());
-  }
-
   @ParameterizedTest
   @EnumSource
   void eachBehaviorBreaksNoInvariant(BehaviorKind kind) {

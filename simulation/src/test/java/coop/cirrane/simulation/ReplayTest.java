@@ -4,9 +4,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.core.block.Block;
 import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.NodeSet;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.ClusterOptions;
@@ -21,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -152,6 +157,42 @@ class ReplayTest extends ClusterTest {
     cluster.runUntil(
         "the node catches up", Duration.ofSeconds(2), () -> node.getHeadHeight() >= missedHeight);
     waitingProposals.forEach(proposal -> assertOutcome(Outcome.PASSED, proposal));
+  }
+
+  /** The other signers of the finalization withhold the blocks or are down. */
+  @Test
+  void aNodeFetchesBlocksFromPeersOutsideTheirCertificate() {
+    start(new ClusterOptions(1, List.of(30, 30, 10, 30)).setBehavior(1, SCRIPTED));
+    node = cluster.getNode(0);
+    SimulatedNode holder = cluster.getNode(3);
+    cluster.getNetwork().partition(List.of(node));
+    node.pause();
+    assertProposalPasses();
+    advanceSeconds(2);
+    Block last = cluster.getInvariants().getBlocks().getLast();
+    Statement statement = new Statement(VoteKind.FINALIZE, last.view(), last.hash());
+    Certificate finalization =
+        new Certificate(
+            statement,
+            NodeSet.of(4, IntStream.range(0, 3)),
+            aggregateVotes(statement, getEpoch().id(), 3));
+    cluster.getNetwork().heal();
+    node.start();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, receiver, message) ->
+                !receiver.equals(node)
+                    || (sender.equals(holder)
+                        && (message instanceof Message.ChainResponse
+                            || message instanceof Message.BlockProposal)));
+
+    node.execute(
+        replica -> replica.onMessage("n0001", new Message.Certificates(0, List.of(finalization))));
+    cluster.runUntil(
+        "the node catches up",
+        Duration.ofSeconds(5),
+        () -> node.getHeadHeight() >= last.header().height());
   }
 
   private record PoorServer(boolean servesOneBlock) implements Behavior {
