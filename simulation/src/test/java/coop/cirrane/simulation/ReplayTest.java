@@ -162,9 +162,13 @@ class ReplayTest extends ClusterTest {
   /** The other signers of the finalization withhold the blocks or are down. */
   @Test
   void aNodeFetchesBlocksFromPeersOutsideTheirCertificate() {
-    start(new ClusterOptions(1, List.of(30, 30, 10, 30)).setBehavior(1, SCRIPTED));
+    start(
+        new ClusterOptions(1, List.of(30, 30, 10, 30))
+            .setBehavior(1, SCRIPTED)
+            .setRegionIndexes(index -> index / 3));
     node = cluster.getNode(0);
     SimulatedNode holder = cluster.getNode(3);
+    rotateLeaderUntil(leader -> !leader.isHonest());
     cluster.getNetwork().partition(List.of(node));
     node.pause();
     assertProposalPasses();

@@ -253,6 +253,7 @@ final class PageInvariant {
     Snapshot snapshot = epoch.snapshot();
     int ballotCount = 0;
     boolean isLate = true;
+    boolean isContradiction = false;
     for (Map.Entry<Long, Choice> ballot : record.choices().toMap().entrySet()) {
       Column column = columns.get(ballot.getKey().intValue());
       if (!column.takesBallots || column.getDeadlineMs() < outcome.block().header().timestampMs()) {
@@ -269,12 +270,17 @@ final class PageInvariant {
           ballotCount++;
           isLate &= tally.findDecision(column.signed.id()).isPresent();
         } else if (earlier != ballot.getValue()) {
+          isContradiction = true;
           tally.conflicts.add(
               new OffenseObserver.Offense(nodeId, epoch.number(), OffenseKind.CONFLICTING_BALLOTS));
         }
       }
     }
-    check(ballotCount > 0 || !outcome.evidence().isEmpty(), "it is recorded again", record);
+    Violation.check(
+        ballotCount > 0 || !outcome.evidence().isEmpty(),
+        isContradiction ? Violation.Kind.UNPROVED_CONFLICT : Violation.Kind.WRONG_OUTCOME,
+        "%s adds neither a ballot nor an entry",
+        record);
     if (ballotCount > 0 && record.attestation() instanceof VoterAttestation.Single single) {
       rates.addRecord(single.voterNumber(), record.choices(), isLate);
     }
