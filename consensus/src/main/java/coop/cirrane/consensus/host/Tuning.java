@@ -159,6 +159,9 @@ public final class Tuning {
   /** Later retries cover lost messages, and each costs a message to every silent node. */
   public static final long BARRIER_RETRY_MS = 500;
 
+  /** While answers are overdue, a node sends about one query in this time. */
+  public static final long BARRIER_QUERY_INTERVAL_MS = 2;
+
   // Catch-up and fork detection.
 
   /** Caps the backoff of requests for one block, so that a long view tries several peers. */

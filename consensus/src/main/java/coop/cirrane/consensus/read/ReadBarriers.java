@@ -32,6 +32,8 @@ public final class ReadBarriers {
   /** The first queries go to the heaviest nodes, up to this much more than a quorum. */
   private static final int SPARE_WEIGHT_PERCENT = 13;
 
+  private static final int MAX_REPEATING_NODE_COUNT = 64;
+
   private record Read(long deadlineMs, Consumer<BarrierResult> onResult) {}
 
   private static final class Round {
@@ -43,6 +45,8 @@ public final class ReadBarriers {
     final boolean isProbe;
 
     final PeerClocks clocks;
+    final long startMs;
+    final BitSet queriedNodes = new BitSet();
     final BitSet answeredNodes = new BitSet();
     long answeredWeight;
     long requiredView = Views.BASE_VIEW;
@@ -53,6 +57,7 @@ public final class ReadBarriers {
       this.nonce = context.nextRandomLong();
       this.reads = new ArrayList<>(reads);
       this.isProbe = isProbe;
+      startMs = context.getNowMs();
       clocks = new PeerClocks(context);
     }
 
@@ -98,14 +103,27 @@ public final class ReadBarriers {
         .ifPresentOrElse(round -> round.reads.add(read), () -> startRound(List.of(read), true));
   }
 
-  /** Spaces the rounds, since each costs four messages for every node that it asks. */
+  /**
+   * Spaces the rounds, since each costs four messages for every node that it asks. While answers
+   * are overdue, all nodes may be asking all others, and more queries would only delay them further
+   * (journal/barrier-congestion.md).
+   */
+  private long getRoundIntervalMs() {
+    long overdueMs = replica.getNowMs() - Tuning.BARRIER_RETRY_MS;
+    int nodeCount = getContext().getNodeCount();
+    return roundsByNonce.values().stream()
+            .anyMatch(
+                round -> !round.isProbe && !round.hasEnoughAnswers() && round.startMs < overdueMs)
+        ? Math.min(Tuning.BARRIER_QUERY_INTERVAL_MS * nodeCount, Tuning.BARRIER_TIMEOUT_MS / 2)
+        : 2L + nodeCount / 12;
+  }
+
   private void addRead(Read read) {
     if (waitingReads.isEmpty()) {
-      long intervalMs = 2L + getContext().getNodeCount() / 12;
       replica
           .host()
           .schedule(
-              Math.max(0, lastRoundMs + intervalMs - replica.getNowMs()),
+              Math.max(0, lastRoundMs + getRoundIntervalMs() - replica.getNowMs()),
               () -> {
                 List<Read> reads = List.copyOf(waitingReads);
                 waitingReads.clear();
@@ -133,6 +151,7 @@ public final class ReadBarriers {
     EpochContext context = round.context;
     round.retryMs = replica.getNowMs() + retryDelayMs;
     int[] indexes = nodeIndexes.toArray();
+    IntStream.of(indexes).forEach(round.queriedNodes::set);
     // A connection keeps the order, so a node's time arrives before its answer.
     context.send(
         IntStream.of(indexes), new Message.ClockQuery(context.getEpochNumber(), round.nonce));
@@ -222,16 +241,24 @@ public final class ReadBarriers {
       if (round.reads.isEmpty()) {
         roundsByNonce.remove(round.nonce);
       } else if (!round.hasEnoughAnswers() && nowMs >= round.retryMs) {
-        query(
-            round,
-            round
-                .context
-                .schedule
-                .streamNodesByWeight()
-                .filter(index -> !round.answeredNodes.get(index)),
-            Tuning.BARRIER_RETRY_MS);
+        extendRound(round);
       }
     }
+  }
+
+  /**
+   * Asks the remaining nodes. A connection loses no query while it is open, so only a small network
+   * repeats one: there a few lost queries can cost the quorum, and repeats cost little.
+   */
+  private void extendRound(Round round) {
+    BitSet skippedNodes =
+        round.context.getNodeCount() <= MAX_REPEATING_NODE_COUNT
+            ? round.answeredNodes
+            : round.queriedNodes;
+    query(
+        round,
+        round.context.schedule.streamNodesByWeight().filter(index -> !skippedNodes.get(index)),
+        Tuning.BARRIER_RETRY_MS);
   }
 
   private EpochContext getContext() {

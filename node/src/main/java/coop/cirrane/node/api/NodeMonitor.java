@@ -29,8 +29,11 @@ import java.util.function.BooleanSupplier;
 final class NodeMonitor implements ReplicaListener {
   private static final long PHASE_REFRESH_INTERVAL_NS = 100_000_000L;
 
-  /** The age of the latest commit or read barrier at which a pong starts another barrier. */
+  /** The age of the latest certificate or read barrier at which a pong starts another barrier. */
   private static final long QUORUM_REFRESH_INTERVAL_NS = 2_000_000_000L;
+
+  /** In a stall every node gets pings, so their barriers together must not load the network. */
+  private static final long QUORUM_CHECK_INTERVAL_NS_PER_NODE = 15_000_000L;
 
   /** The barrier's timeout, and the offset that a leader's clock may have. */
   private static final long MAX_COMMIT_LAG_MS = 4_500;
@@ -87,6 +90,12 @@ final class NodeMonitor implements ReplicaListener {
     }
   }
 
+  /** A nullification needs a commit quorum too. */
+  @Override
+  public void onWindowNullified(long window) {
+    quorumRefreshTimeNs = System.nanoTime();
+  }
+
   /** Counts no ballot of rules versions 1 to 3, whose blocks a node only replays. */
   private static long countBallots(Block block) {
     long ballotCount = 0;
@@ -140,7 +149,11 @@ final class NodeMonitor implements ReplicaListener {
       phaseRefreshTimeNs = nowNs;
       fetchStatus();
     }
-    boolean isStale = !reachesQuorum || nowNs - quorumRefreshTimeNs >= QUORUM_REFRESH_INTERVAL_NS;
+    long intervalNs =
+        Math.max(
+            reachesQuorum ? QUORUM_REFRESH_INTERVAL_NS : 0,
+            QUORUM_CHECK_INTERVAL_NS_PER_NODE * epoch.snapshot().nodeCount());
+    boolean isStale = nowNs - quorumRefreshTimeNs >= intervalNs;
     if (isReady && isStale && isCheckingQuorum.compareAndSet(false, true)) {
       quorumRefreshTimeNs = nowNs;
       var _ = checkQuorum().whenComplete((_, _) -> isCheckingQuorum.set(false));
