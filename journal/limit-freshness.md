@@ -25,3 +25,8 @@ Lists of keys and histories are [proved](proved-reads.md), so any number of faul
 
 A client refuses a head that is over 30 s from its clock. That bounds a replay, and does not exclude it: within the maximum age, only a newer answer of another URL, or a head that the same client
 has verified before, overrules it. `aReplayedAnswerLosesToANewerOneAndIsRefusedAfterTheMaximumAge` checks the bound and the first of these.
+
+## Under rules version 4
+
+A dry run is [read at one height](reads-at-one-height.md) from all URLs. A proof decides a difference, or the call fails, so two faulty nodes no longer outvote an honest one. A refusal of a read asks every URL, and names its nodes.
+`FaultyNodeTest.answersQueriesLikeAnHonestNodeDespiteTwoFaultyOnes` and `ComparedReadsTest` cover that, and a filtered `export`, which no longer prints `valid`.

@@ -16,3 +16,8 @@ at its work limit. Taking the longer page would let the first omit matches. So t
 **Tests.** `failsIfShortPagesKeepAFilteredListFromItsEnd` and `printsTheConfirmedPagesBeforeAnUnavailableOne` in `ConfirmedListsTest`; both failed without the fix.
 
 **Cost.** A list that honest nodes cannot finish within the timeout exits with 3 too. The changelog has the upgrade step.
+
+## Under rules version 4
+
+The client continues the short pages of each node by itself, [at one height](reads-at-one-height.md). A node that does not finish in time is left out of `reported_by`, and the list completes.
+See `ComparedReadsTest.completesAFilteredListDespiteTheSlowShortPagesOfTheOtherNode`.

@@ -25,3 +25,8 @@ A client that reaches one node can still get a stale answer.
 **Cost.** With several URLs, a head, value, tally, history, dry run, filtered or last page, and any refusal take a second request and read barrier,
 one after the other. If the only other node is paused, an answer waits up to 5 s and a refusal 10 s. If it answers 503, a refusal becomes `unavailable`.
 `list --open` first reads the current epoch. A proposal that passes over a stream sends nothing more. Not measured.
+
+## Under rules version 4
+
+The waivers are gone with the rules of a second node. An answer that no proof covers is [read at one height](reads-at-one-height.md) from all URLs, and its output has `proved: false` and `reported_by`.
+Late ballots in pages and reports are compared too. See `namesTheOnlyNodeThatAnswers` and the forgeries of late ballots in `ComparedReadsTest`.

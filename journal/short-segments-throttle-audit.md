@@ -14,3 +14,7 @@ since an honest node can lack the next block.
 **Limit.** `getBlocks` without a verified height cannot tell a short segment from the end of the chain, and demotes nobody.
 Demoting after every short segment was not built: a client that follows the chain would demote each honest node in turn, for its other calls too.
 `SegmentFetchTest.knownIssueAShortSegmentDemotesNoNodeWithoutAVerifiedHeight` shows it.
+
+## Under rules version 4
+
+After a short segment, `getBlocks` reads the newest head in the background, and a later short segment below it demotes its node. See `ComparedReadsTest.leavesANodeThatSendsOneBlockPerCall`.

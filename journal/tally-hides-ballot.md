@@ -14,3 +14,8 @@
 
 **Still open.** A node can add a ballot that is signed but not in the chain, if it omits none (`knownIssueAFaultyNodeAddsASignedBallotThatTheChainLacks`).
 Taking the smaller tally would let it omit ballots. A fix needs a proof that a block holds the ballot, which is a new format, and was not tried.
+
+## Under rules version 4
+
+A tally names the block of each record. If two tallies [of one height](reads-at-one-height.md) differ, the client fetches that block, which refutes an added and an omitted ballot alike, also with two URLs.
+See "adds an unrecorded ballot" and "omits a ballot" in `ComparedReadsTest`.

@@ -60,22 +60,19 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An asynchronous, thread-safe client that verifies what it returns against the genesis, and that
- * fails over and retries until the timeout of a call. No signature can prove that an answer is the
- * newest or that something is absent, so a second node confirms those answers, if one is reachable.
+ * fails over and retries until the timeout of a call. No signature proves that a head is the
+ * newest, so it asks all nodes for one. {@link HeightReader} describes the answers that a proof
+ * does not cover in full.
  *
  * <p>A future fails with {@link ApiException}. It completes on an I/O thread, so its callbacks must
  * not block.
  */
 public final class CirraneClient implements AutoCloseable {
-  private static final Confirmation<HeadResponse> NEWEST_HEAD =
-      Confirmation.<HeadResponse>selectNewest(
-              Comparator.comparingLong(
-                  response -> response.head() == null ? 0 : response.head().header().height()))
-          .withRefusalRule(Confirmation.RefusalRule.REJECT);
 
   /** How long a node waits for the answers of its peers. */
   private static final Duration PROBE_TIME = Duration.ofSeconds(1);
@@ -193,7 +190,7 @@ public final class CirraneClient implements AutoCloseable {
           context.getVerifier().verify(proof);
           return proof;
         },
-        createRefusalCheck(ledgerIndex < context.getVerifiedLedgerSize()));
+        selectRefusalRule(ledgerIndex < context.getVerifiedLedgerSize()));
   }
 
   private CompletableFuture<SubmissionResult> submitToNextNode(
@@ -234,7 +231,7 @@ public final class CirraneClient implements AutoCloseable {
               trustedEpoch);
           return answers.verifyReceipt(receipt, proposalId);
         },
-        createRefusalCheck(isProvedToExist));
+        selectRefusalRule(isProvedToExist));
   }
 
   /**
@@ -268,19 +265,29 @@ public final class CirraneClient implements AutoCloseable {
    * stale heads, it is never older than one that the context had verified.
    */
   public CompletableFuture<HeadResponse> getHead(Duration timeout) {
-    return requestHead(NEWEST_HEAD, timeout);
-  }
 
-  private CompletableFuture<HeadResponse> requestHead(
-      Confirmation<HeadResponse> confirmation, Duration timeout) {
     Freshness freshness = context.getFreshness();
     long minLedgerSize = freshness.allowsStale() ? 0 : context.getVerifiedLedgerSize();
-    return get(
+    return pollHead(
         freshness.addParameters(createTarget("/v1/head")),
-        HeadResponse.class,
-        timeout,
         response -> freshness.checkResponse(answers.verifyHead(response, minLedgerSize)),
-        confirmation);
+        timeout);
+  }
+
+  /** Like {@link #getHead}, for a head of any age after a read barrier. */
+  CompletableFuture<HeadResponse> getBarrierHead(Duration timeout) {
+    long minLedgerSize = context.getVerifiedLedgerSize();
+    return pollHead(
+        createTarget("/v1/head"), response -> answers.verifyHead(response, minLedgerSize), timeout);
+  }
+
+  private CompletableFuture<HeadResponse> pollHead(
+      RequestTarget target, UnaryOperator<HeadResponse> verify, Duration timeout) {
+    return requests.pollNewest(
+        createQuery(target, HeadResponse.class, verify, RefusalRule.REJECT),
+        Comparator.comparingLong(
+            response -> response.head() == null ? 0 : response.head().header().height()),
+        timeout);
   }
 
   /**
@@ -295,7 +302,7 @@ public final class CirraneClient implements AutoCloseable {
         HeadResponse.class,
         timeout,
         response -> AnswerVerifier.verifyFinalization(response, verifier),
-        Confirmation.forRefusals(Confirmation.RefusalRule.SINGLE_ATTEMPT));
+        RefusalRule.SINGLE_ATTEMPT);
   }
 
   /** Returns a reader for several calls that must see one state, such as the pages of a list. */
@@ -355,7 +362,7 @@ public final class CirraneClient implements AutoCloseable {
         && headRefresh.isDone()
         && System.nanoTime() - headRefreshTimeNs >= MIN_HEAD_INTERVAL_NS) {
       headRefreshTimeNs = System.nanoTime();
-      headRefresh = createReader().getHead(timeout);
+      headRefresh = getBarrierHead(timeout);
     }
   }
 
@@ -370,7 +377,7 @@ public final class CirraneClient implements AutoCloseable {
         MerklePath.class,
         timeout,
         proof -> AnswerVerifier.verifyInclusion(proof, entry, head.header()),
-        createRefusalCheck(header.ledgerSize() <= context.getVerifiedLedgerSize()));
+        selectRefusalRule(header.ledgerSize() <= context.getVerifiedLedgerSize()));
   }
 
   /** Returns the proof that the non-empty ledger of {@code older} is a prefix of the newer one. */
@@ -385,17 +392,19 @@ public final class CirraneClient implements AutoCloseable {
         MerklePath.class,
         timeout,
         proof -> AnswerVerifier.verifyConsistency(proof, first, second),
-        createRefusalCheck(second.ledgerSize() <= context.getVerifiedLedgerSize()));
+        selectRefusalRule(second.ledgerSize() <= context.getVerifiedLedgerSize()));
   }
 
   public CompletableFuture<Epoch> getCurrentEpoch(Duration timeout) {
     long minNumber = context.getKnownEpoch();
-    return get(
-        createTarget("/v1/epochs/current"),
-        EpochResponse.class,
-        timeout,
-        response -> answers.verifyCurrentEpoch(response, minNumber),
-        Confirmation.selectNewest(Comparator.comparingLong(Epoch::number)));
+    return requests.pollNewest(
+        createQuery(
+            createTarget("/v1/epochs/current"),
+            EpochResponse.class,
+            response -> answers.verifyCurrentEpoch(response, minNumber),
+            RefusalRule.REJECT),
+        Comparator.comparingLong(Epoch::number),
+        timeout);
   }
 
   public CompletableFuture<Epoch> getEpoch(long number, Duration timeout) {
@@ -433,7 +442,7 @@ public final class CirraneClient implements AutoCloseable {
         timeout,
         response ->
             select.apply(response, answers.verifyNumberedEpoch(response, number, knownEpoch)),
-        createRefusalCheck(number <= getKnownEpoch()));
+        selectRefusalRule(number <= getKnownEpoch()));
   }
 
   /**
@@ -463,7 +472,7 @@ public final class CirraneClient implements AutoCloseable {
     return requests.execute(
         new SegmentFetch(segmentVerifier, fromHeight, epoch)
             .createQuery(Math.max(verifiedHeight, context.getVerifiedHeight()))
-            .withConfirmation(createRefusalCheck(fromHeight > 0 && fromHeight <= verifiedHeight)),
+            .withRefusalRule(selectRefusalRule(fromHeight > 0 && fromHeight <= verifiedHeight)),
         timeout);
   }
 
@@ -568,34 +577,6 @@ public final class CirraneClient implements AutoCloseable {
                   return new KeyHistory(
                       versions, isLastPage ? null : versions.getLast().ledgerIndex());
                 }));
-  }
-
-  private <T> CompletableFuture<T> requestList(
-      HttpTransport.Request request, Class<T> pageType, ListRules<T> rules, Duration timeout) {
-    Supplier<Duration> remainingTime = context.getClock().startCountdown(timeout);
-    RecentChanges changes =
-        new RecentChanges(
-            () -> requestHead(NEWEST_HEAD.limitToTwoNodes(), remainingTime.get()),
-            query -> listEntries(query, remainingTime.get()));
-    return requests.execute(
-        new Query<>(
-                request,
-                Duration.ZERO,
-                body -> {
-                  T page = Json.parse(body, pageType);
-                  rules.checkPage(page);
-                  return page;
-                })
-            .withConfirmation(rules.createConfirmation(changes))
-            .withPageCheck(
-                () -> {
-                  boolean isAfterStart = changes.hasStarted();
-                  return (page, _) ->
-                      rules
-                          .verifySigners(page)
-                          .thenCompose(_ -> changes.updateForAnswer(page, isAfterStart));
-                }),
-        timeout);
   }
 
   /** See {@link HeightReader#getTally}. */
@@ -720,7 +701,7 @@ public final class CirraneClient implements AutoCloseable {
 
   private <R, T> CompletableFuture<T> get(
       RequestTarget target, Class<R> responseType, Duration timeout, Function<R, T> verify) {
-    return get(target, responseType, timeout, verify, createRefusalCheck(false));
+    return get(target, responseType, timeout, verify, selectRefusalRule(false));
   }
 
   private <R, T> CompletableFuture<T> get(
@@ -728,19 +709,21 @@ public final class CirraneClient implements AutoCloseable {
       Class<R> responseType,
       Duration timeout,
       Function<R, T> verify,
-      Confirmation<T> confirmation) {
-    return requests.execute(
-        new Query<>(
-            _ -> target.toGet(),
-            Duration.ZERO,
-            body -> verify.apply(TransitionFetch.parseAnswer(body, responseType)),
-            confirmation),
-        timeout);
+      RefusalRule refusalRule) {
+    return requests.execute(createQuery(target, responseType, verify, refusalRule), timeout);
   }
 
-  private static <T> Confirmation<T> createRefusalCheck(boolean isProvedToExist) {
-    return Confirmation.forRefusals(
-        isProvedToExist ? Confirmation.RefusalRule.REJECT : Confirmation.RefusalRule.CONFIRM);
+  private static <R, T> Query<T> createQuery(
+      RequestTarget target, Class<R> responseType, Function<R, T> verify, RefusalRule refusalRule) {
+    return new Query<>(
+        _ -> target.toGet(),
+        Duration.ZERO,
+        body -> verify.apply(TransitionFetch.parseAnswer(body, responseType)),
+        refusalRule);
+  }
+
+  private static RefusalRule selectRefusalRule(boolean isProvedToExist) {
+    return isProvedToExist ? RefusalRule.REJECT : RefusalRule.CONFIRM;
   }
 
   /** Fails the pending calls and closes the connections. The context stays open. */

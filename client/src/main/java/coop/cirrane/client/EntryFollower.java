@@ -45,7 +45,7 @@ final class EntryFollower {
             indexCount > 0 ? Duration.ZERO : wait,
             body ->
                 verifyPage(TransitionFetch.parseAnswer(body, EntryList.class), query, indexCount),
-            Confirmation.forRefusals(Confirmation.RefusalRule.CONFIRM)),
+            RefusalRule.CONFIRM),
         timeout);
   }
 

@@ -91,17 +91,6 @@ public record EntryQuery(
         fromIndex, pageSize, kind, memberId, type, key, outcome, newPeriod, isBackward, hasBallots);
   }
 
-  /**
-   * Returns the query of the pages after the first match. Times never fall, so it has the same
-   * matches, and the client refuses a gap before each of its pages.
-   */
-  public EntryQuery withoutFirstBound() {
-    return withPeriod(
-        isBackward
-            ? new TimeRange(period.sinceMs(), Long.MAX_VALUE)
-            : new TimeRange(0, period.untilMs()));
-  }
-
   public EntryQuery withBallots() {
     return new EntryQuery(
         fromIndex, pageSize, kind, memberId, type, key, outcome, period, isBackward, true);

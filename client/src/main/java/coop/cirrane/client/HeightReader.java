@@ -21,7 +21,6 @@ import coop.cirrane.core.proposal.Proposal;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -68,38 +67,19 @@ public final class HeightReader {
 
   private synchronized CompletableFuture<Pin> pinHead(Duration timeout) {
     if (pin == null || pin.isCompletedExceptionally()) {
-      long minLedgerSize = context.getVerifiedLedgerSize();
-      Query<HeadResponse> query =
-          new Query<>(
-              new RequestTarget("/v1/head").add("known_epoch", context.getKnownEpoch()).toGet(),
-              Duration.ZERO,
-              body ->
-                  answers.verifyHead(
-                      TransitionFetch.parseAnswer(body, HeadResponse.class), minLedgerSize));
-      pin =
-          requests
-              .pollNodes(query, timeout)
-              .thenApply(
-                  replies ->
-                      createPin(
-                          replies.selectNewest(
-                              Comparator.comparingLong(response -> toPoint(response).height()))));
+      pin = client.getBarrierHead(timeout).thenApply(this::createPin);
     }
     return pin;
   }
 
-  private static ReadPoint toPoint(HeadResponse response) {
-    return response.head() == null ? ReadPoint.GENESIS : ReadPoint.create(response.head().header());
-  }
-
   private Pin createPin(HeadResponse response) {
     Head head = response.head();
-    return new Pin(
-        response,
-        toPoint(response),
-        head == null
-            ? null
-            : new EntryFetcher(requests, ledgerId, new HeadProof(head, response.transitions())));
+    return head == null
+        ? new Pin(response, ReadPoint.GENESIS, null)
+        : new Pin(
+            response,
+            ReadPoint.create(head.header()),
+            new EntryFetcher(requests, ledgerId, new HeadProof(head, response.transitions())));
   }
 
   private <T> CompletableFuture<T> readPinned(

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class NodePoll<T> {
   /** How long the other nodes are awaited after the first reply, or after their last bytes. */
-  private static final long STRAGGLER_TIMEOUT_NS = 5_000_000_000L;
+  static final long STRAGGLER_TIMEOUT_NS = 5_000_000_000L;
 
   private static final long INITIAL_RETRY_DELAY_NS = 100_000_000L;
   private static final long MAX_RETRY_DELAY_NS = 2_000_000_000L;
@@ -37,7 +37,10 @@ final class NodePoll<T> {
   private final RunningClock clock;
   private final NodeOrder nodeOrder;
   private final BiFunction<URI, Runnable, Attempt<T>> startAttempt;
+  private final RefusalRule refusalRule;
   private final Duration timeout;
+  private final long startNs;
+  private final long maxSilenceNs;
   private final Supplier<Duration> remainingTime;
   private final Map<URI, Attempt<T>> attemptsByNode = new HashMap<>();
   private final Map<URI, T> answersByNode = new HashMap<>();
@@ -50,13 +53,22 @@ final class NodePoll<T> {
   private RunningClock.@Nullable Timer stragglerTimer;
   private @Nullable ApiError lastError;
 
-  /** {@code startAttempt} gets a node and the listener for its bytes. */
+  /**
+   * @param startAttempt gets a node and the listener for its bytes
+   * @param maxSilenceNs the time from the start at which a silent node is no longer awaited, if
+   *     there is a reply. The poll fails if its timeout comes first.
+   */
   NodePoll(
       EventLoop eventLoop,
       RunningClock clock,
       NodeOrder nodeOrder,
       BiFunction<URI, Runnable, Attempt<T>> startAttempt,
+      RefusalRule refusalRule,
+      long maxSilenceNs,
       Duration timeout) {
+    startNs = clock.read();
+    this.maxSilenceNs = maxSilenceNs;
+    this.refusalRule = refusalRule;
     this.eventLoop = eventLoop;
     this.clock = clock;
     this.nodeOrder = nodeOrder;
@@ -70,7 +82,7 @@ final class NodePoll<T> {
   }
 
   void start() {
-    RunningClock.Timer timer = clock.startTimer(eventLoop, getRemainingNs(), this::finishPoll);
+    RunningClock.Timer timer = clock.startTimer(eventLoop, getRemainingNs(), this::failPoll);
     var _ =
         result.whenCompleteAsync(
             (_, _) -> {
@@ -117,17 +129,17 @@ final class NodePoll<T> {
 
   private void applyFailure(URI node, Throwable failure, int retryCount) {
     ApiError error = Attempt.describeFailure(node, failure);
-    if (!error.code().isRetryable()) {
+    if (refusalRule.isRefusal(error)) {
       refusalsByNode.put(node, error);
       awaitedNodes.remove(node);
       return;
     }
     // A node that is busy or behind may answer soon. One without a valid response is not awaited.
-    if (!(Throwables.getRootCause(failure) instanceof ApiException)) {
+    if (!(Throwables.getRootCause(failure) instanceof ApiException && error.code().isRetryable())) {
       awaitedNodes.remove(node);
     }
     nodeOrder.recordFailure(node);
-    lastError = Attempt.selectError(lastError, error);
+    lastError = Attempt.selectError(lastError, RefusalRule.toFailure(node, error));
     var _ =
         eventLoop.schedule(
             () -> askNode(node, retryCount + 1),
@@ -142,20 +154,21 @@ final class NodePoll<T> {
     if (awaitedNodes.isEmpty()) {
       finishPoll();
     } else if (stragglerTimer == null) {
-      awaitStragglers(clock.read() + getRemainingNs() / 2);
+      awaitStragglers();
     }
   }
 
   /** Half of the time stays for the caller's next step, whatever a straggler does. */
-  private void awaitStragglers(long endNs) {
+  private void awaitStragglers() {
     sendingNodes.clear();
     stragglerTimer =
         clock.startTimer(
             eventLoop,
-            Math.min(STRAGGLER_TIMEOUT_NS, endNs - clock.read()),
+            Math.min(STRAGGLER_TIMEOUT_NS, maxSilenceNs - (clock.read() - startNs)),
             () -> {
-              if (clock.read() < endNs && !Collections.disjoint(awaitedNodes, sendingNodes)) {
-                awaitStragglers(endNs);
+              if (remainingTime.get().compareTo(timeout.dividedBy(2)) > 0
+                  && !Collections.disjoint(awaitedNodes, sendingNodes)) {
+                awaitStragglers();
               } else {
                 awaitedNodes.forEach(nodeOrder::recordMissedPoll);
                 finishPoll();
@@ -164,20 +177,22 @@ final class NodePoll<T> {
   }
 
   private void finishPoll() {
-    if (!answersByNode.isEmpty() || !refusalsByNode.isEmpty()) {
-      result.complete(new Replies<>(sortByNode(answersByNode), sortByNode(refusalsByNode)));
-    } else if (lastError != null) {
-      result.completeExceptionally(new ApiException(lastError));
-    } else {
-      result.completeExceptionally(
-          new ApiException(
-              ErrorCode.UNAVAILABLE,
-              "no answer from "
-                  + nodeOrder.getNodes().getFirst()
-                  + " within "
-                  + timeout.toMillis()
-                  + " ms"));
-    }
+    result.complete(new Replies<>(sortByNode(answersByNode), sortByNode(refusalsByNode)));
+  }
+
+  private void failPoll() {
+    URI silentNode =
+        nodeOrder.getNodes().stream()
+            .filter(awaitedNodes::contains)
+            .findFirst()
+            .orElse(nodeOrder.getNodes().getFirst());
+    result.completeExceptionally(
+        new ApiException(
+            lastError != null
+                ? lastError
+                : new ApiError(
+                    ErrorCode.UNAVAILABLE,
+                    "no answer from " + silentNode + " within " + timeout.toMillis() + " ms")));
   }
 
   private <V> SequencedMap<URI, V> sortByNode(Map<URI, V> valuesByNode) {

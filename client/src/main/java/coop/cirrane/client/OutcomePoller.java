@@ -93,7 +93,7 @@ final class OutcomePoller {
               body ->
                   answers.verifyReceipt(
                       TransitionFetch.parseAnswer(body, Receipt.class), pending.id),
-              Confirmation.forRefusals(Confirmation.RefusalRule.SINGLE_ATTEMPT));
+              RefusalRule.SINGLE_ATTEMPT);
       long delayNs = Backoff.computeDelayNs(INITIAL_DELAY_NS, MAX_DELAY_NS, round / 4);
       requests
           .execute(

@@ -27,7 +27,7 @@ record Query<T>(
     Function<Duration, HttpTransport.Request> createRequest,
     Duration serverWait,
     Function<byte[], T> verifyBody,
-    Confirmation<T> confirmation,
+    RefusalRule refusalRule,
     Supplier<PageCheck<T>> createPageCheck,
     Predicate<T> demotesNode,
     Consumer<ApiError> onNodeError) {
@@ -42,12 +42,12 @@ record Query<T>(
       Function<Duration, HttpTransport.Request> createRequest,
       Duration serverWait,
       Function<byte[], T> verifyBody,
-      Confirmation<T> confirmation) {
+      RefusalRule refusalRule) {
     this(
         createRequest,
         serverWait,
         verifyBody,
-        confirmation,
+        refusalRule,
         () -> (value, _) -> CompletableFuture.completedFuture(value),
         _ -> false,
         _ -> {});
@@ -55,22 +55,12 @@ record Query<T>(
 
   /** Creates a query that the first valid answer or a confirmed refusal ends. */
   Query(HttpTransport.Request request, Duration serverWait, Function<byte[], T> verifyBody) {
-    this(
-        _ -> request,
-        serverWait,
-        verifyBody,
-        Confirmation.forRefusals(Confirmation.RefusalRule.CONFIRM));
+    this(_ -> request, serverWait, verifyBody, RefusalRule.CONFIRM);
   }
 
-  Query<T> withConfirmation(Confirmation<T> newConfirmation) {
+  Query<T> withRefusalRule(RefusalRule newRule) {
     return new Query<>(
-        createRequest,
-        serverWait,
-        verifyBody,
-        newConfirmation,
-        createPageCheck,
-        demotesNode,
-        onNodeError);
+        createRequest, serverWait, verifyBody, newRule, createPageCheck, demotesNode, onNodeError);
   }
 
   Query<T> withPageCheck(Supplier<PageCheck<T>> newCreatePageCheck) {
@@ -78,7 +68,7 @@ record Query<T>(
         createRequest,
         serverWait,
         verifyBody,
-        confirmation,
+        refusalRule,
         newCreatePageCheck,
         demotesNode,
         onNodeError);
@@ -89,7 +79,7 @@ record Query<T>(
         createRequest,
         serverWait,
         verifyBody,
-        confirmation,
+        refusalRule,
         createPageCheck,
         newDemotesNode,
         onNodeError);
@@ -100,7 +90,7 @@ record Query<T>(
         createRequest,
         serverWait,
         verifyBody,
-        confirmation,
+        refusalRule,
         createPageCheck,
         demotesNode,
         newOnNodeError);

@@ -32,8 +32,13 @@ record Replies<T>(SequencedMap<URI, T> answersByNode, SequencedMap<URI, ApiError
     if (refusalsByNode.values().stream().map(ApiError::code).distinct().count() > 1) {
       return createContradiction(_ -> 0);
     }
+    return new ApiException(attributeRefusal(refusalsByNode));
+  }
+
+  /** No proof covers a refusal, so its message names the nodes that gave its code. */
+  static ApiError attributeRefusal(SequencedMap<URI, ApiError> refusalsByNode) {
     ApiError error = refusalsByNode.firstEntry().getValue();
-    return new ApiException(
+    return new ApiError(
         error.code(),
         error.message() + " (reported by " + Joiner.on(", ").join(refusalsByNode.keySet()) + ")");
   }
@@ -51,9 +56,15 @@ record Replies<T>(SequencedMap<URI, T> answersByNode, SequencedMap<URI, ApiError
         .values()
         .forEach(
             nodes -> parts.add(nodes + (parts.isEmpty() ? " gave one answer" : " gave another")));
-    refusalsByNode.forEach((node, error) -> parts.add(node + " refused (" + error.message() + ")"));
+    parts.addAll(describeRefusals(refusalsByNode));
     return new ApiException(
         ErrorCode.UNAVAILABLE,
         "the nodes contradict each other, and no proof decides: " + String.join("; ", parts));
+  }
+
+  static List<String> describeRefusals(Map<URI, ApiError> refusalsByNode) {
+    return refusalsByNode.entrySet().stream()
+        .map(item -> item.getKey() + " refused (" + item.getValue().message() + ")")
+        .toList();
   }
 }

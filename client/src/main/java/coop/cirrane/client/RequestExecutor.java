@@ -1,7 +1,6 @@
 package coop.cirrane.client;
 
 import com.google.common.base.Throwables;
-import coop.cirrane.client.Confirmation.RefusalRule;
 import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;
@@ -11,29 +10,29 @@ import java.net.NoRouteToHostException;
 import java.net.URI;
 import java.net.UnknownHostException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs idempotent HTTP requests against several nodes until an answer is proved or a second node
- * confirms it. A node that fails is replaced at once, and one that is slow is joined by the next.
- * The state is confined to one event loop.
+ * Runs idempotent HTTP requests against several nodes until one answer passes its verification, or
+ * the nodes agree on a refusal. A node that fails is replaced at once, and one that is slow is
+ * joined by the next. The state is confined to one event loop.
  */
 final class RequestExecutor {
   private static final long INITIAL_HEDGE_DELAY_NS = 400_000_000L;
   private static final long INITIAL_RETRY_DELAY_NS = 100_000_000L;
   private static final long MAX_DELAY_NS = 2_000_000_000L;
-
-  /** How long a value waits for silent nodes. A refusal waits for the timeout of its call. */
-  private static final long CONFIRMATION_TIMEOUT_NS = 5_000_000_000L;
 
   private final ClientContext context;
   private final RunningClock clock;
@@ -46,9 +45,9 @@ final class RequestExecutor {
 
   /**
    * The longest timeout of a call so far. A shorter one can be the remainder that a slow node has
-   * left.
+   * left, and must not shorten the wait for the nodes that would refute it.
    */
-  private long maxTimeoutNs;
+  private final AtomicLong maxTimeoutNs = new AtomicLong();
 
   RequestExecutor(ClientContext context, EventLoop eventLoop, List<URI> nodes) {
     this.context = context;
@@ -71,12 +70,13 @@ final class RequestExecutor {
    */
   <T> CompletableFuture<T> execute(
       Query<T> query, Duration timeout, int nodeOffset, Deliveries deliveries) {
+    var _ = recordTimeout(timeout);
     Call<T> call = new Call<>(query, timeout, nodeOffset, deliveries);
     startUnlessClosed(call.result, call::start);
     return call.result;
   }
 
-  /** Sends {@code query} to all nodes, and ignores its {@link Confirmation}. Thread-safe. */
+  /** Sends {@code query} to all nodes at once. Thread-safe. */
   <T> CompletableFuture<Replies<T>> pollNodes(Query<T> query, Duration timeout) {
     NodePoll<T> poll =
         new NodePoll<>(
@@ -85,9 +85,24 @@ final class RequestExecutor {
             nodeOrder,
             (node, onRead) ->
                 new Attempt<>(context, transport, eventLoop, node, query, Duration.ZERO, onRead),
+            query.refusalRule(),
+            recordTimeout(timeout) / 2,
             timeout);
     startUnlessClosed(poll.getResult(), poll::start);
     return poll.getResult();
+  }
+
+  /**
+   * Returns the greatest of all nodes' answers, for one that is proved but can be stale.
+   * Thread-safe.
+   */
+  <T> CompletableFuture<T> pollNewest(Query<T> query, Comparator<T> order, Duration timeout) {
+    return CirraneClient.unwrapFailure(
+        pollNodes(query, timeout).thenApply(replies -> replies.selectNewest(order)));
+  }
+
+  private long recordTimeout(Duration timeout) {
+    return maxTimeoutNs.accumulateAndGet(TimeUnit.NANOSECONDS.convert(timeout), Math::max);
   }
 
   private void startUnlessClosed(CompletableFuture<?> result, Runnable start) {
@@ -133,31 +148,21 @@ final class RequestExecutor {
     private final boolean isSubmission;
     private final Duration timeout;
     private final Deliveries deliveries;
-    private final Reports<T> reports;
+    private final SequencedMap<URI, ApiError> refusalsByNode = new LinkedHashMap<>();
     private final Map<URI, Attempt<T>> attemptsByNode = new HashMap<>();
-    private final Map<URI, Long> requestTimesNs = new HashMap<>();
 
     /** The nodes whose last attempt gave no valid answer, not even an error. */
     private final Set<URI> unreachableNodes = new HashSet<>();
 
-    /** The nodes that have called the request malformed. */
-    private final Set<URI> refusingNodes = new HashSet<>();
-
-    /** The nodes whose answer has begun to arrive, and is not verified yet. */
-    private final Set<URI> answeringNodes = new HashSet<>();
-
     /** The nodes that have answered or failed at least once. */
     private final Set<URI> finishedNodes = new HashSet<>();
 
-    /** The result of two nodes, while a further node may still give a newer one. */
-    private Reports.@Nullable Report<T> provisionalResult;
-
     private List<URI> nodes = List.of();
     private @Nullable Future<?> nextAttempt;
-    private RunningClock.@Nullable Timer confirmationTimer;
+    private RunningClock.@Nullable Timer stragglerTimer;
     private @Nullable ApiError lastError;
 
-    /** A confirmed conditional refusal of a submission, which waits for the other attempts. */
+    /** A confirmed refusal, while it waits for the other attempts. */
     private @Nullable ApiError refusal;
 
     private int nextNodeIndex;
@@ -171,20 +176,18 @@ final class RequestExecutor {
       this.deliveries = deliveries;
       nextNodeIndex = nodeOffset;
       isSubmission = query.createRequest().apply(Duration.ZERO).isSubmission();
-      reports = new Reports<>(query.confirmation());
     }
 
     void start() {
 
-      maxTimeoutNs = Math.max(maxTimeoutNs, TimeUnit.NANOSECONDS.convert(timeout));
       nodes = nodeOrder.listNodes();
       RunningClock.Timer timer =
           clock.startTimer(eventLoop, getRemainingNs(timeout), () -> fail(describeTimeout()));
       result.whenCompleteAsync(
           (_, _) -> {
             timer.cancel();
-            if (confirmationTimer != null) {
-              confirmationTimer.cancel();
+            if (stragglerTimer != null) {
+              stragglerTimer.cancel();
             }
 
             List.copyOf(attemptsByNode.values()).forEach(Attempt::cancel);
@@ -197,10 +200,12 @@ final class RequestExecutor {
       if (refusal != null) {
         return refusal;
       }
-      if (!reports.getNodes().isEmpty()) {
+      if (!refusalsByNode.isEmpty()) {
         return new ApiError(
             ErrorCode.UNAVAILABLE,
-            reports.describeReports() + (lastError == null ? "" : "; " + lastError.message()));
+            "no two nodes agree: "
+                + Replies.describeRefusals(refusalsByNode)
+                + (lastError == null ? "" : "; " + lastError.message()));
       }
       return lastError != null
           ? lastError
@@ -228,10 +233,8 @@ final class RequestExecutor {
     }
 
     private void startAttempt() {
-      if (result.isDone()
-          || refusal != null
-          || provisionalResult != null
-          || attemptsByNode.size() == nodes.size()) {
+      if (result.isDone() || refusal != null || attemptsByNode.size() == nodes.size()) {
+
         return;
       }
       sendRequest(selectNode());
@@ -243,27 +246,17 @@ final class RequestExecutor {
       Duration serverWait = Duration.ofNanos(getRemainingNs(query.serverWait()));
       List<URI> earlierNodes = List.copyOf(attemptsByNode.keySet());
       Attempt<T> attempt =
-          new Attempt<>(
-              context,
-              transport,
-              eventLoop,
-              node,
-              query,
-              serverWait,
-              () -> {
-                readCount++;
-                answeringNodes.add(node);
-              });
+          new Attempt<>(context, transport, eventLoop, node, query, serverWait, () -> readCount++);
       attemptsByNode.put(node, attempt);
-      requestTimesNs.put(node, clock.read());
+
       scheduleHedge(node);
       attempt.whenFinished(
           (value, failure) -> {
             attemptsByNode.remove(node);
-            requestTimesNs.remove(node);
+
             finishedNodes.add(node);
             unreachableNodes.remove(node);
-            answeringNodes.remove(node);
+
             if (attempt.hasResponse()) {
               answerCountsByNode.merge(node, 1L, Long::sum);
             }
@@ -285,60 +278,10 @@ final class RequestExecutor {
       if (query.demotesNode().test(value)) {
         nodeOrder.recordFailure(node);
       }
-      if (!query.confirmation().isRequired().test(value)) {
-        reports.getNodes().stream()
-            .filter(other -> !other.equals(node))
-            .forEach(nodeOrder::recordFailure);
-        result.complete(value);
-        return;
-      }
-      if (confirmationTimer == null) {
-        startConfirmationTimer(maxTimeoutNs, measureSilenceNs(node));
-      }
-      applyReport(new Reports.Value<>(node, value));
-    }
-
-    /**
-     * Returns for how long every reachable node but {@code answeredNode} has had an open request.
-     */
-    private long measureSilenceNs(URI answeredNode) {
-      long nowNs = clock.read();
-      return nodes.stream()
-          .filter(node -> !node.equals(answeredNode) && !unreachableNodes.contains(node))
-          .mapToLong(node -> nowNs - requestTimesNs.getOrDefault(node, nowNs))
-          .min()
-          .orElse(0);
-    }
-
-    private void startConfirmationTimer(long availableNs, long elapsedNs) {
-      if (confirmationTimer != null) {
-        confirmationTimer.cancel();
-      }
-      confirmationTimer =
-          clock.startTimer(
-              eventLoop,
-              Math.min(
-                  getRemainingNs(query.serverWait()) + CONFIRMATION_TIMEOUT_NS,
-                  availableNs / 4 * 3 - elapsedNs),
-              this::acceptUnconfirmedValue);
-    }
-
-    private void acceptUnconfirmedValue() {
-      if (provisionalResult != null) {
-        listAwaitedNodes().forEach(nodeOrder::recordMissedPoll);
-        continueCall(false);
-      } else if (!answeringNodes.isEmpty()) {
-        // A current answer has more transitions than a stale one, and so takes longer.
-        confirmationTimer =
-            clock.startTimer(eventLoop, CONFIRMATION_TIMEOUT_NS, this::acceptUnconfirmedValue);
-      } else if (reports.findUndisputed().orElse(null) instanceof Reports.Value<T> report) {
-        streamOtherNodes(report).forEach(nodeOrder::recordMissedPoll);
-        applyResult(report);
-      }
-    }
-
-    private Stream<URI> streamOtherNodes(Reports.Report<T> report) {
-      return nodes.stream().filter(node -> !node.equals(report.node()));
+      refusalsByNode.keySet().stream()
+          .filter(other -> !other.equals(node))
+          .forEach(nodeOrder::recordFailure);
+      result.complete(value);
     }
 
     private void applyFailure(URI node, Throwable failure) {
@@ -355,29 +298,13 @@ final class RequestExecutor {
       } else {
         query.onNodeError().accept(error);
       }
-      RefusalRule rule = query.confirmation().refusalRule();
-      if (rule == RefusalRule.SINGLE_ATTEMPT) {
+      if (query.refusalRule() == RefusalRule.SINGLE_ATTEMPT) {
         fail(error);
-      } else if (error.code().isRetryable()) {
-        applyError(node, error);
-      } else if (rule == RefusalRule.CONFIRM) {
-        applyReport(new Reports.Refusal<>(node, error));
-      } else if (error.code() == ErrorCode.BAD_REQUEST && isLastToRefuse(node)) {
-        fail(error);
+      } else if (query.refusalRule().isRefusal(error)) {
+        applyRefusal(node, error);
       } else {
-        applyError(
-            node,
-            new ApiError(
-                ErrorCode.UNAVAILABLE,
-                node + " denies what a verified head proves: " + error.message()));
+        applyError(node, RefusalRule.toFailure(node, error));
       }
-    }
-
-    /** A request that no reachable node accepts is the caller's error, such as another genesis. */
-    private boolean isLastToRefuse(URI node) {
-      refusingNodes.add(node);
-      return nodes.stream()
-          .allMatch(other -> refusingNodes.contains(other) || unreachableNodes.contains(other));
     }
 
     private void applyError(URI node, ApiError error) {
@@ -386,24 +313,38 @@ final class RequestExecutor {
       continueCall(attemptCount < nodes.size() && error.code() != ErrorCode.OVERLOADED);
     }
 
-    private void applyReport(Reports.Report<T> report) {
-      reports
-          .addReport(report)
-          .ifPresent(
-              query.confirmation().asksAllNodes() ? this::askRemainingNodes : this::applyResult);
-      reports.listInferiorNodes().forEach(nodeOrder::recordFailure);
-      // Two honest nodes differ if a commit lies between their answers, so a round has no delays.
+    private void applyRefusal(URI node, ApiError error) {
+      refusalsByNode.put(node, error);
+      if (refusal == null
+          && refusalsByNode.values().stream().filter(other -> other.code() == error.code()).count()
+              > 1) {
+        confirmRefusal(error.code());
+      }
       continueCall(attemptCount % nodes.size() != 0);
     }
 
-    private void askRemainingNodes(Reports.Report<T> confirmed) {
-      if (provisionalResult == null) {
-        provisionalResult = confirmed;
-        startConfirmationTimer(getRemainingNs(timeout), 0);
+    /** Any node's answer refutes the refusals of a read, so a read asks the remaining nodes too. */
+    private void confirmRefusal(ErrorCode code) {
+      refusal = describeRefusal(code);
+      if (!isSubmission) {
         listAwaitedNodes().stream()
             .filter(node -> !attemptsByNode.containsKey(node))
             .forEach(this::sendRequest);
+        stragglerTimer =
+            clock.startTimer(
+                eventLoop,
+                Math.min(NodePoll.STRAGGLER_TIMEOUT_NS, getRemainingNs(timeout) / 2),
+                () -> {
+                  listAwaitedNodes().forEach(nodeOrder::recordMissedPoll);
+                  continueCall(false);
+                });
       }
+    }
+
+    private ApiError describeRefusal(ErrorCode code) {
+      SequencedMap<URI, ApiError> agreeing = new LinkedHashMap<>(refusalsByNode);
+      agreeing.values().removeIf(error -> error.code() != code);
+      return isSubmission ? agreeing.firstEntry().getValue() : Replies.attributeRefusal(agreeing);
     }
 
     private List<URI> listAwaitedNodes() {
@@ -412,20 +353,16 @@ final class RequestExecutor {
           .toList();
     }
 
-    private void applyResult(Reports.Report<T> report) {
-      switch (report) {
-        case Reports.Value<T> value -> result.complete(value.value());
-        case Reports.Refusal<T> confirmed -> refusal = confirmed.error();
-      }
-    }
-
     private void continueCall(boolean isImmediate) {
-      reports.findUndisputed().filter(this::lacksSecondNode).ifPresent(this::applyResult);
-      if (provisionalResult != null && listAwaitedNodes().isEmpty()) {
-        applyResult(reports.selectNewest(provisionalResult));
+      if (refusal == null
+          && refusalsByNode.size() == 1
+          && lacksSecondNode(refusalsByNode.firstEntry().getKey())) {
+        refusal = describeRefusal(refusalsByNode.firstEntry().getValue().code());
       }
       if (refusal != null
-          && (attemptsByNode.isEmpty() || !isSubmission || !refusal.code().isConditional())) {
+          && (isSubmission
+              ? attemptsByNode.isEmpty() || !refusal.code().isConditional()
+              : listAwaitedNodes().isEmpty())) {
         fail(refusal);
       }
       if (!result.isDone()) {
@@ -438,15 +375,13 @@ final class RequestExecutor {
       }
     }
 
-    /** Returns whether no other node can confirm or contradict {@code report}. */
-    private boolean lacksSecondNode(Reports.Report<T> report) {
-      return !(isSubmission && deliveries.hasCopyOutside(report.node()))
-          && streamOtherNodes(report)
-              .allMatch(
-                  node ->
-                      unreachableNodes.contains(node)
-                          || (report instanceof Reports.Value
-                              && nodeOrder.hasRecentlyMissedPoll(node)));
+    /**
+     * Returns whether no other node can confirm or contradict the refusal of {@code refusingNode}.
+     */
+    private boolean lacksSecondNode(URI refusingNode) {
+      return !(isSubmission && deliveries.hasCopyOutside(refusingNode))
+          && nodes.stream()
+              .allMatch(node -> node.equals(refusingNode) || unreachableNodes.contains(node));
     }
 
     /**

@@ -49,8 +49,7 @@ final class StreamTransitions {
         .execute(
             new Query<byte[]>(
                     HttpTransport.Request.createGet(target), Duration.ZERO, Function.identity())
-                .withConfirmation(
-                    Confirmation.forRefusals(Confirmation.RefusalRule.SINGLE_ATTEMPT)),
+                .withRefusalRule(RefusalRule.SINGLE_ATTEMPT),
             PAGE_TIMEOUT)
         .thenApplyAsync(Function.identity(), context.getVerifierThreads());
   }

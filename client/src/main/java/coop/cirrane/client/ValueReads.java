@@ -136,7 +136,7 @@ public final class ValueReads {
                 HttpTransport.Request.createPost(
                     call.completeTarget(target).toGet().target(), keys, false),
                 body -> TransitionFetch.parseAnswer(body, ScheduleProofs.class).proofs(),
-                Confirmation.forRefusals(Confirmation.RefusalRule.REJECT),
+                requests::execute,
                 attempt ->
                     new KeySchedule.Page(
                         valueKeys.stream()
@@ -229,24 +229,26 @@ public final class ValueReads {
       return execute(
           completeTarget(createTarget(firstQuery)).toGet(),
           body -> List.of(TransitionFetch.parseAnswer(body, ValueProof.class)),
-          Confirmation.<NodeAnswer<T>>selectNewest(
+          (query, timeout) ->
+              requests.pollNewest(
+                  query,
                   Comparator.<NodeAnswer<T>>comparingLong(answer -> answer.getHeader().height())
-                      .thenComparing(NodeAnswer::hasDecision))
-              .withRefusalRule(Confirmation.RefusalRule.REJECT),
+                      .thenComparing(NodeAnswer::hasDecision),
+                  timeout),
           read);
     }
 
     <T> CompletableFuture<ProvedRead<T>> execute(
         HttpTransport.Request firstRequest,
         Function<byte[], List<ValueProof>> parse,
-        Confirmation<NodeAnswer<T>> confirmation,
+        BiFunction<Query<NodeAnswer<T>>, Duration, CompletableFuture<NodeAnswer<T>>> sendQuery,
         Function<Attempt, T> read) {
       Query<NodeAnswer<T>> query =
           new Query<NodeAnswer<T>>(
                   firstRequest,
                   Duration.ZERO,
                   body -> new NodeAnswer<>(checkHead(parse.apply(body)), null, null))
-              .withConfirmation(confirmation)
+              .withRefusalRule(RefusalRule.REJECT)
               .withPageCheck(
                   () ->
                       (first, fetchBody) ->
@@ -254,8 +256,8 @@ public final class ValueReads {
                               () -> completeAnswer(first.firstProofs, fetchBody, read),
                               READER_THREADS));
       return CirraneClient.unwrapFailure(
-          requests
-              .execute(query, remainingTime.get())
+          sendQuery
+              .apply(query, remainingTime.get())
               .thenApply(
                   answer -> {
                     if (answer.typeError != null) {

@@ -47,7 +47,7 @@ public final class ListCommand implements Callable<Integer> {
                 session.call(
                     (_, timeout) ->
                         reader.listOpenProposals(query.withRange(cursor, pageSize), timeout));
-            return new PageOptions.Page<>(
+            return new PageOptions.Page(
                 Lists.transform(
                     list.proposals(),
                     item -> EntryFormat.listOpenRows(item.proposal(), query::matchesChange)),

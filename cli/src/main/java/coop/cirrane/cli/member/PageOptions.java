@@ -47,24 +47,15 @@ final class PageOptions {
   private int limit;
 
   /** The rows of each item of one request, and where the next starts; null at the end. */
-  record Page<C>(
-      List<List<ObjectNode>> rowsByItem, @Nullable C nextCursor, @Nullable Provenance provenance) {
-    Page(List<List<ObjectNode>> rowsByItem, @Nullable C nextCursor) {
-      this(rowsByItem, nextCursor, null);
-    }
-  }
+  record Page(
+      List<List<ObjectNode>> rowsByItem,
+      @Nullable Long nextCursor,
+      @Nullable Provenance provenance) {}
 
   /** Reads at most {@code pageSize} items. */
   @FunctionalInterface
-  interface PageReader<C> {
-    Page<C> readPage(C cursor, int pageSize);
-  }
-
-  /** Adds fields to the rows of each entry of one page. */
-  @FunctionalInterface
-  interface RowAnnotator {
-    /** If {@code hasNewestMatch}, no later entry matched the query when the page was read. */
-    void annotateRows(List<List<ObjectNode>> rowsByEntry, boolean hasNewestMatch);
+  interface PageReader {
+    Page readPage(long cursor, int pageSize);
   }
 
   /** Returns the selected versions of a key, with one more than the limit. */
@@ -90,11 +81,7 @@ final class PageOptions {
   }
 
   int printEntries(ClientSession session, EntryQuery filter, Output output) {
-    return printEntries(session, filter, output, (_, _) -> {});
-  }
 
-  int printEntries(
-      ClientSession session, EntryQuery filter, Output output, RowAnnotator annotator) {
     EntryQuery query =
         (isNewestFirst ? filter.reverse() : filter).withPeriod(periodOptions.toRange());
     HeightReader reader = session.getClient().createReader();
@@ -108,37 +95,29 @@ final class PageOptions {
           List<List<ObjectNode>> rowsByEntry =
               (isNewestFirst ? list.entries().reversed() : list.entries())
                   .stream().map(item -> EntryFormat.listRows(item, query)).toList();
-          annotator.annotateRows(
-              rowsByEntry,
-              isNewestFirst ? index == EntryQuery.END_INDEX : list.nextIndex() == null);
-          return new Page<>(rowsByEntry, list.nextIndex(), list.provenance());
-        });
-  }
 
-  int printRows(String fieldName, Output output, PageReader<Long> reader) {
-    checkArgument(fromIndex == null || fromIndex >= 0, "--from must be >= 0, got %s", fromIndex);
-    long firstIndex =
-        Objects.requireNonNullElse(fromIndex, isNewestFirst ? EntryQuery.END_INDEX : 0L);
-    return printPages(fieldName, firstIndex, limit, output, reader);
+          return new Page(rowsByEntry, list.nextIndex(), list.provenance());
+        });
   }
 
   /**
    * Succeeds only at the limit or the end of the list. If a later page is unavailable, it prints
    * the earlier ones with the cursor that continues them.
    */
-  static <C> int printPages(
-      String fieldName, C firstCursor, int limit, Output output, PageReader<C> reader) {
+  int printRows(String fieldName, Output output, PageReader reader) {
+    checkArgument(fromIndex == null || fromIndex >= 0, "--from must be >= 0, got %s", fromIndex);
+    Long firstCursor =
+        Objects.requireNonNullElse(fromIndex, isNewestFirst ? EntryQuery.END_INDEX : 0L);
     checkLimit(limit);
     ObjectNode report = Output.createObject();
     ArrayNode rows = report.putArray(fieldName);
     Provenances provenances = new Provenances();
-    C cursor = firstCursor;
+    Long cursor = firstCursor;
     int exitCode = ExitCode.SUCCESS;
     try {
       int itemCount = 0;
       while (cursor != null && itemCount < limit && rows.size() < MAX_LIMIT) {
-        Page<C> page =
-            reader.readPage(cursor, Math.min(limit - itemCount, ApiLimits.MAX_PAGE_SIZE));
+        Page page = reader.readPage(cursor, Math.min(limit - itemCount, ApiLimits.MAX_PAGE_SIZE));
         page.rowsByItem().forEach(rows::addAll);
         provenances.addAnswer(page.provenance());
         itemCount += page.rowsByItem().size();

@@ -29,7 +29,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** A proxy of node 0 that drops the WebSocket upgrade, and applies a fault to each request. */
 final class FaultyNode implements AutoCloseable {
@@ -63,6 +62,8 @@ final class FaultyNode implements AutoCloseable {
   private final HttpServer server;
   private final Map<String, Answer> answersByTarget = new ConcurrentHashMap<>();
   private final Map<String, Consumer<ObjectNode>> editsByPath = new ConcurrentHashMap<>();
+  private final Map<String, Function<Map<String, String>, byte[]>> bodiesByPath =
+      new ConcurrentHashMap<>();
   private final AtomicInteger receiptRequestCount = new AtomicInteger();
   private final AtomicInteger submissionCount = new AtomicInteger();
   private volatile Predicate<String> isRateLimited = _ -> false;
@@ -70,7 +71,6 @@ final class FaultyNode implements AutoCloseable {
   private volatile int slowByteCount;
   private volatile boolean isHeadUnavailable;
   private volatile Fault fault = Fault.NONE;
-  private volatile @Nullable Function<Map<String, String>, String> createPage;
 
   FaultyNode(ApiCluster cluster) throws IOException {
     this.cluster = cluster;
@@ -100,7 +100,7 @@ final class FaultyNode implements AutoCloseable {
 
   void setFault(Fault newFault) {
     fault = newFault;
-    createPage = null;
+    bodiesByPath.clear();
     editsByPath.clear();
     isHeadUnavailable = false;
     beforeRequest = () -> {};
@@ -122,7 +122,13 @@ final class FaultyNode implements AutoCloseable {
 
   /** Answers each request for entries with the body that a function of its parameters gives. */
   void replacePages(Function<Map<String, String>, String> newCreatePage) {
-    createPage = newCreatePage;
+    replaceBodies(
+        "/v1/entries", newCreatePage.andThen(page -> page.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  /** Like {@link #replacePages}, for any route. */
+  void replaceBodies(String path, Function<Map<String, String>, byte[]> createBody) {
+    bodiesByPath.put(path, createBody);
   }
 
   /** Applies {@code edit} to each forwarded answer of the route {@code path} with status 200. */
@@ -165,17 +171,17 @@ final class FaultyNode implements AutoCloseable {
     if (isHeadUnavailable && target.startsWith("/v1/head")) {
       return createRefusal(ErrorCode.UNAVAILABLE);
     }
-    var pageSource = createPage;
-    if (pageSource != null && target.startsWith("/v1/entries")) {
+    var createBody = bodiesByPath.get(exchange.getRequestURI().getPath());
+    if (createBody != null) {
       Map<String, String> parameters =
           Splitter.on('&').withKeyValueSeparator('=').split(exchange.getRequestURI().getQuery());
-      return new Answer(200, pageSource.apply(parameters).getBytes(StandardCharsets.UTF_8));
+      return new Answer(200, createBody.apply(parameters));
     }
     return switch (fault) {
       case NONE, STALL -> {
         Answer answer = forwardRequest(exchange, body);
         if (body.length == 0) {
-          answersByTarget.put(target, answer);
+          answersByTarget.put(removeHeight(target), answer);
         }
         yield answer;
       }
@@ -191,7 +197,7 @@ final class FaultyNode implements AutoCloseable {
                 .getBytes(StandardCharsets.ISO_8859_1));
       }
       case REPLAY ->
-          Optional.ofNullable(answersByTarget.get(target))
+          Optional.ofNullable(answersByTarget.get(removeHeight(target)))
               .orElseGet(() -> forwardRequest(exchange, body));
       case OMIT ->
           target.startsWith("/v1/entries")
@@ -224,6 +230,10 @@ final class FaultyNode implements AutoCloseable {
                           },
                           Optional.empty())));
     };
+  }
+
+  private static String removeHeight(String target) {
+    return target.replaceAll("at_height=\\d+", "");
   }
 
   private static Answer createRefusal(ErrorCode code) {

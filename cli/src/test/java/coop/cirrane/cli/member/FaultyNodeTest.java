@@ -1,7 +1,6 @@
 package coop.cirrane.cli.member;
 
 import static coop.cirrane.node.api.ApiCluster.TIMEOUT;
-import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -27,9 +26,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -37,7 +37,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -126,7 +125,10 @@ class FaultyNodeTest {
           object
               .propertyStream()
               .map(Map.Entry::getKey)
-              .filter(name -> !name.matches(".*(height|block_count|elapsed_ms|per_second|error)"))
+              .filter(
+                  name ->
+                      !name.matches(
+                          ".*(height|reported_by|block_count|elapsed_ms|per_second|error)"))
               .toList());
     }
     return result.exitCode() + " " + output;
@@ -134,15 +136,12 @@ class FaultyNodeTest {
 
   private static List<String> listQueries(Path outputDirectory) {
     return List.of(
-        "head",
-        "value --type=dispatch_rule --key=price",
-        "value --type=dispatch_rule --key=unset",
-        "history --type=dispatch_rule --key=price",
-        "keys --prefix=price",
         "list",
         "list --newest-first",
         "list --since=2020-01-01",
         "list --key=price --newest-first",
+        "list --open",
+        "report --from=2020-01-01 --to=2200-01-01",
         "tally " + decided.id(),
         "tally " + "0".repeat(64),
         "receipt " + decided.id(),
@@ -162,15 +161,23 @@ class FaultyNodeTest {
       names = {"NONE", "PRUNED"})
   void answersQueriesLikeAnHonestNode(Fault fault) {
     faultyNode.setFault(fault);
-    assertAll(
-        listQueries(directory).stream()
-            .map(
-                query ->
-                    () ->
-                        assertEquals(
-                            runQuery(cluster.getUrl(1), query),
-                            runQuery(joinUrls(), query),
-                            query)));
+    assertHonestAnswers(joinUrls());
+  }
+
+  /** Each query can wait 5 s for a node that stalls or is unavailable, so they run together. */
+  private void assertHonestAnswers(String urls) {
+    List<String> queries = listQueries(directory);
+    List<String> expected =
+        queries.stream().map(query -> runQuery(cluster.getUrl(1), query)).toList();
+    try (var threads = Executors.newCachedThreadPool()) {
+      List<CompletableFuture<String>> results =
+          queries.stream()
+              .map(query -> CompletableFuture.supplyAsync(() -> runQuery(urls, query), threads))
+              .toList();
+      for (int index = 0; index < queries.size(); index++) {
+        assertEquals(expected.get(index), results.get(index).join(), queries.get(index));
+      }
+    }
   }
 
   @ParameterizedTest
@@ -257,70 +264,29 @@ class FaultyNodeTest {
     return "%s,%s/,%s".formatted(faultyNode.getUrl(), faultyNode.getUrl(), cluster.getUrl(1));
   }
 
-  @Test
-  void getsTheNewestAnswerDespiteTwoStaleNodes() {
-    faultyNode.setFault(Fault.REPLAY);
-    assertAll(
-        Stream.of("head", "value --type=dispatch_rule --key=price", "tally " + decided.id())
-            .map(
-                query ->
-                    () ->
-                        assertEquals(
-                            runQuery(cluster.getUrl(1), query),
-                            runQuery(joinUrlsWithTwoFaultyNodes(), query),
-                            query)));
-  }
-
-  @Test
-  void knownIssueTwoFaultyNodesConfirmAFalseList() {
-    faultyNode.setFault(Fault.FORGE);
-    // Under load, the hedged request to the honest node can be the only one that is answered.
-    TestSupport.waitUntil(
-        "keys prints the forged value; if it no longer does, invert this test",
-        () ->
-            runQuery(joinUrlsWithTwoFaultyNodes(), "keys --prefix=price")
-                .contains("\"value\":\"666\""));
-  }
-
   @ParameterizedTest
-  @CsvSource({
-    "FORGE, history --type=dispatch_rule --key=price, \"cancelled\"",
-    "FORGE, propose --type=dispatch_rule --key=price --value=1 --dry-run, current_version\\W+6",
-    "REFUSE, propose --type=dispatch_rule --key=price --value=1 --dry-run, a false refusal"
-  })
-  void knownIssueTwoFaultyNodesConfirmAnotherFalseAnswer(
-      Fault fault, String command, String expectedPattern) {
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"NONE", "PRUNED"})
+  void answersQueriesLikeAnHonestNodeDespiteTwoFaultyOnes(Fault fault) {
     faultyNode.setFault(fault);
-    String keyOption =
-        command.startsWith("propose") ? " --member-key=" + cluster.getMemberKeyFile(0) : "";
-    TestSupport.waitUntil(
-        "the command prints the false answer; if it no longer does, invert this test",
-        () -> {
-          CommandResult result =
-              runCommand(
-                  joinUrlsWithTwoFaultyNodes(), (Object[]) (command + keyOption).split(" ", -1));
-          return result.exitCode() != 3
-              && Pattern.compile(expectedPattern).matcher(result.stdout() + result.stderr()).find();
-        });
+    assertHonestAnswers(joinUrlsWithTwoFaultyNodes());
   }
 
   @Test
-  void demotesANodeThatShortensAFilteredPage() {
-    AtomicInteger requestCount = new AtomicInteger();
-    faultyNode.replacePages(
-        parameters -> {
-          requestCount.incrementAndGet();
-          return createEmptyPage(parameters, 1_000);
-        });
-    CirraneClient client =
-        cluster.createClient(cluster.getUrl(1), faultyNode.getUrl(), cluster.getUrl(2));
-    EntryQuery query = new EntryQuery(0, 10, false, null, null, "unset", null);
-    TestSupport.waitUntil(
-        "a query skips the faulty node",
-        () -> {
-          client.listEntries(query, TIMEOUT).join();
-          return requestCount.getAndSet(0) == 0;
-        });
+  void acceptsNoStaleHeadWhileAnotherAnswerIsArriving() throws IOException {
+    faultyNode.setFault(Fault.REPLAY);
+    try (FaultyNode slowProxy = new FaultyNode(cluster)) {
+      slowProxy.setSlowByteCount(7);
+      assertEquals(
+          honestClient.getHead(TIMEOUT).join().ledgerSize(),
+          cluster
+              .createClient(faultyNode.getUrl(), slowProxy.getUrl())
+              .createReader()
+              .getHead(TIMEOUT)
+              .join()
+              .ledgerSize());
+    }
   }
 
   @Test
@@ -386,18 +352,6 @@ class FaultyNodeTest {
   }
 
   @Test
-  void acceptsNoStaleValueWhileAnotherAnswerIsArriving() throws IOException {
-    faultyNode.setFault(Fault.REPLAY);
-    String query = "value --type=dispatch_rule --key=price";
-    try (FaultyNode slowProxy = new FaultyNode(cluster)) {
-      slowProxy.setSlowByteCount(7);
-      assertEquals(
-          runQuery(cluster.getUrl(1), query),
-          runQuery(faultyNode.getUrl() + "," + slowProxy.getUrl(), query));
-    }
-  }
-
-  @Test
   void submitsEvidenceThatWasExportedWithItsEntry() throws IOException {
     Path file =
         Files.writeString(
@@ -407,11 +361,9 @@ class FaultyNodeTest {
 
   @ParameterizedTest
   @EnumSource(names = {"OMIT", "REFUSE", "UNAVAILABLE", "STALL", "DROP"})
-  void getsUnprovedReportsFromAnotherNode(Fault fault) {
+  void getsTheStatusFromAnotherNode(Fault fault) {
     faultyNode.setFault(fault);
-    for (String query : List.of("keys", "list --open")) {
-      assertEquals(runQuery(cluster.getUrl(1), query), runQuery(joinUrls(), query), query);
-    }
+
     assertTrue(runQuery(joinUrls(), "status").contains("node-1"));
   }
 

@@ -45,9 +45,17 @@ final class ValueProofRoutes {
   void register(Router router) {
     String maxAge = RecentHeads.MAX_AGE;
     String allowStale = RecentHeads.ALLOW_STALE;
-    router.addPublicRoute("GET", "/v1/head", this::getHead, maxAge, allowStale);
+    router.addPublicRoute("GET", "/v1/head", this::getHead, maxAge, allowStale, "known_epoch");
     router.addPublicRoute(
-        "GET", "/v1/proofs/value", this::proveValue, "type", "key", "time_ms", maxAge, allowStale);
+        "GET",
+        "/v1/proofs/value",
+        this::proveValue,
+        "type",
+        "key",
+        "time_ms",
+        maxAge,
+        allowStale,
+        "known_epoch");
     router.addPublicRoute(
         "GET",
         "/v1/proofs/keys",
@@ -60,7 +68,8 @@ final class ValueProofRoutes {
         "schedules",
         "height",
         maxAge,
-        allowStale);
+        allowStale,
+        "known_epoch");
     router.addPublicRoute(
         "GET",
         "/v1/proofs/history",
@@ -71,9 +80,16 @@ final class ValueProofRoutes {
         "before_index",
         "limit",
         maxAge,
-        allowStale);
+        allowStale,
+        "known_epoch");
     router.addPublicRoute(
-        "POST", "/v1/proofs/schedules", this::proveSchedules, "time_ms", maxAge, allowStale);
+        "POST",
+        "/v1/proofs/schedules",
+        this::proveSchedules,
+        "time_ms",
+        maxAge,
+        allowStale,
+        "known_epoch");
   }
 
   private ApiResponse getHead(ApiRequest request) throws InterruptedException {
