@@ -39,7 +39,7 @@ final class RequestExecutor {
   private final EventLoop eventLoop;
   private final NodeOrder nodeOrder;
   private final HttpTransport transport;
-  private final Set<CompletableFuture<?>> pendingResults = new HashSet<>();
+  private final Set<Runnable> closeActions = new HashSet<>();
   private final Map<URI, Long> answerCountsByNode = new HashMap<>();
   private boolean isClosed;
 
@@ -111,8 +111,9 @@ final class RequestExecutor {
           if (isClosed) {
             failAsClosed(result);
           } else {
-            pendingResults.add(result);
-            var _ = result.whenCompleteAsync((_, _) -> pendingResults.remove(result), eventLoop);
+            Runnable closeAction = () -> failAsClosed(result);
+            closeActions.add(closeAction);
+            var _ = result.whenCompleteAsync((_, _) -> closeActions.remove(closeAction), eventLoop);
             start.run();
           }
         });
@@ -127,7 +128,7 @@ final class RequestExecutor {
     eventLoop.execute(
         () -> {
           isClosed = true;
-          List.copyOf(pendingResults).forEach(RequestExecutor::failAsClosed);
+          List.copyOf(closeActions).forEach(Runnable::run);
           transport.close();
         });
   }
