@@ -197,7 +197,7 @@ class ValueReaderTest {
       for (List<String> name : Lists.cartesianProduct(TYPES, KEYS)) {
         ValueKey key = new ValueKey(name.getFirst(), name.getLast());
         List<KeyValue> versions = listVersions(archive, key);
-        long nowMs = headTimeMs + random.nextInt(3) * 5 * HOUR_MS;
+        long nowMs = headTimeMs + random.nextInt(3) * 5L * HOUR_MS;
         ValueReader reader = openReader(archive, view, OptionalLong.of(nowMs));
         for (long timeMs :
             versions.stream()
