@@ -16,10 +16,6 @@ public interface BatchEffects {
     return List.of();
   }
 
-  default UncountedBallots uncountedBallots() {
-    return new UncountedBallots(List.of(), List.of());
-  }
-
   /** Returns the opening hashes of the batches that leave the state. */
   default List<Digest> closedBatches() {
     return List.of();

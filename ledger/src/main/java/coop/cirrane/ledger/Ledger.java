@@ -8,14 +8,12 @@ import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.UpgradeConsent;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
-import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.ledger.offense.VoteArchive;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 
 /**
  * The deterministic state machine over a store. Only the replica thread calls it, except where
@@ -141,45 +139,6 @@ public interface Ledger {
 
   /** Returns a final block, like {@link LedgerStore#findHistoryBlock}. Thread-safe. */
   Optional<Block> findBlock(long height);
-
-  /**
-   * Returns whether a final block has opened the proposal. See {@link ChainHistory#hasDecision}.
-   */
-  boolean hasProposal(Digest proposalId);
-
-  /**
-   * Returns the selected ballots as the stored blocks of one epoch hold them, also after the batch
-   * or the epoch has closed. It reads up to 32 of the blocks that the index names from {@code
-   * fromHeight} on, and skips those that this node lacks. Thread-safe.
-   */
-  SignerBallots.Page readBallots(long epochNumber, SignerBallots selection, long fromHeight);
-
-  /**
-   * Returns the first final block above {@code afterHeight} that needs {@link
-   * #findChoiceConflicts}. A commit queues its block atomically, and {@link #markChecked} removes
-   * it.
-   */
-  OptionalLong findUncheckedHeight(long afterHeight);
-
-  void markChecked(long height);
-
-  /**
-   * Like {@link #findChoiceConflicts}, for choices that no block needs to hold. It also compares
-   * them with {@code rivals}, which must have the same signer.
-   */
-  UnrecordedChoices.Comparison compareWithChain(
-      UnrecordedChoices choices, UnrecordedChoices.Rivals rivals);
-
-  /**
-   * Returns evidence for the ballots and outcomes of a queued block that contradict a late record
-   * or a ballot of another epoch. Requires that {@link #findLatestHead} covers the block. It reads
-   * stored blocks, skips those that this node lacks, and throws {@code DamagedBlockException} for a
-   * damaged one. Thread-safe.
-   */
-  List<Evidence> findChoiceConflicts(long height);
-
-  /** Like {@link #findChoiceConflicts}, for one signer's late records in the block. */
-  List<Evidence> findRecordConflicts(long height, int signerIndex);
 
   /** See {@link LedgerStore#getPageHistory}. Thread-safe. */
   PageHistory getPageHistory(long number);

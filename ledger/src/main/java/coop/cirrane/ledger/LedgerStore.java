@@ -10,7 +10,6 @@ import coop.cirrane.ledger.table.StateReader;
 import coop.cirrane.ledger.table.StateSnapshot;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 
 /**
  * The storage under a {@link StateMachine}. One thread writes and any thread reads. A write is
@@ -41,18 +40,6 @@ public interface LedgerStore extends StateReader {
   /** Like {@link #findHistoryBlock}, but empty for a damaged block. */
   default Optional<Block> findIntactBlock(long height) {
     return findBlock(height);
-  }
-
-  /**
-   * Passes on the held blocks from {@code fromHeight} on whose {@link ExecutedBlock#addedBallots}
-   * intersect {@code filter}, and possibly others, in order, until {@code visitor} returns false.
-   * Throws like {@link #findHistoryBlock}.
-   */
-  void scanBallotBlocks(AddedBallots filter, long fromHeight, Predicate<Block> visitor);
-
-  /** Returns empty if the store keeps no indexes of its history. Callable from any thread. */
-  default Optional<ChainHistory> openHistory() {
-    return Optional.empty();
   }
 
   /**

@@ -15,12 +15,10 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
-import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.table.StateKeys;
 import coop.cirrane.ledger.table.StateTable;
 import coop.cirrane.ledger.tally.TallyRows;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -194,24 +192,6 @@ class BallotSetRulesTest {
 
     assertFalse(chain.getState().findBatch(batch).orElseThrow().hasOpenProposals());
     assertTrue(chain.getState().findBatch(batch).orElseThrow().isTallyLoaded());
-  }
-
-  @Test
-  void readsTheSignedBallotsOfOneNodeAfterTheirBatchHasClosed() {
-    Digest batch = openRules(2);
-    BallotSet set = chain.signSet(3, Map.of(batch, "-n", Digest.ZERO, "y"));
-    chain.recordSets(set, chain.signSet(2, Map.of(batch, "-y")));
-    chain.recordSets(chain.signSet(3, Map.of(batch, "a")));
-    chain.vote(batch, "yy", 0, 1, 2);
-    chain.advanceTime(LedgerLimits.LATE_SHEET_INTERVAL_MS + 1);
-    assertEquals(List.of(batch), chain.commitEmptyBlock().closedBatches());
-
-    assertEquals(
-        List.of(SignedClaim.OfLeaf.fromSet(set, 1)),
-        chain
-            .ledger()
-            .readBallots(0, new SignerBallots(batch, 3, BitSet.valueOf(new long[] {0b10})), 0)
-            .claims());
   }
 
   @Test

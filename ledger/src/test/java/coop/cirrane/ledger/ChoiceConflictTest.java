@@ -11,9 +11,13 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.collect.Lists;
+import coop.cirrane.core.ballot.BallotLeaf;
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.Rejoin;
 import coop.cirrane.core.codec.ByteReader;
@@ -23,7 +27,9 @@ import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.json.Json;
+import coop.cirrane.core.merkle.MerkleTree;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.ChoiceConflict;
 import coop.cirrane.core.receipt.LateBallot;
@@ -42,19 +48,21 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The offense of two choices in different epochs or forms. A subclass runs it on another store. */
-public class ChoiceConflictTest {
+/** The rules of version 3 for the offense of two choices in different epochs or forms. */
+class ChoiceConflictTest {
   private static final String NODE_ID = TestNetwork.getNodeId(4);
   private static final TestNetwork NETWORK = TestNetwork.createModelled(20, 20, 20, 20, 10, 10);
 
   private TestChain chain;
   private SignedProposal proposal;
   private Digest openingHash;
-  private final List<Evidence> found = new ArrayList<>();
+  private final List<ExecutedBlock> blocks = new ArrayList<>();
 
-  protected LedgerStore createStore(TestNetwork network) {
-    return new InMemoryLedgerStore();
-  }
+  /** What {@link #NODE_ID} has signed, in order. */
+  private final List<LateBallot> signedChoices = new ArrayList<>();
+
+  /** The evidence among those that the next block can hold. */
+  private List<Evidence> found = List.of();
 
   @BeforeEach
   void openProposalUnderVersion3() {
@@ -63,17 +71,9 @@ public class ChoiceConflictTest {
 
   private void openProposal(int rulesVersion) {
     TestNetwork network = NETWORK.withRulesVersion(rulesVersion);
-    chain = new TestChain(network, createStore(network));
-    chain.setCommitListener(
-        block -> {
-          long height = block.block().header().height();
-          if (chain.ledger().findUncheckedHeight(height - 1).isPresent()) {
-            found.addAll(chain.ledger().findChoiceConflicts(height));
-            for (LateBallots record : block.block().getBody().lateBallots()) {
-              found.addAll(chain.ledger().findRecordConflicts(height, record.signerIndex()));
-            }
-          }
-        });
+    chain = new TestChain(network);
+    blocks.clear();
+    chain.setCommitListener(blocks::add);
     proposal = chain.createProposal(DISPATCH_RULE, "key", "1");
     openingHash = chain.openBatch(chain.createProposal(DISPATCH_RULE, "other", "1"), proposal);
   }
@@ -90,7 +90,7 @@ public class ChoiceConflictTest {
     return signRecord(chain, proposal.id(), choices);
   }
 
-  protected static LateBallots signRecord(TestChain chain, Digest proposalId, Choice... choices) {
+  private static LateBallots signRecord(TestChain chain, Digest proposalId, Choice... choices) {
     Epoch epoch = chain.getState().epoch();
     int nodeIndex = epoch.snapshot().indexOf(NODE_ID);
     int sequence = chain.getState().getLateBallotSequence(nodeIndex);
@@ -107,7 +107,9 @@ public class ChoiceConflictTest {
   }
 
   private void recordLate(Choice... choices) {
-    chain.commitBlock(builder -> assertTrue(builder.addLateBallots(signRecord(choices))));
+    LateBallots record = signRecord(choices);
+    signedChoices.add(new LateBallot(chain.getState().epoch().number(), null, record));
+    chain.commitBlock(builder -> assertTrue(builder.addLateBallots(record)));
   }
 
   private void passChange(String type, String key, String value) {
@@ -119,13 +121,16 @@ public class ChoiceConflictTest {
     for (String step : steps.split(" ", -1)) {
       Epoch epoch = chain.getState().epoch();
       switch (step) {
-        case "yes", "no" ->
-            chain.recordSets(
-                chain.signSet(getNodeIndex(), Map.of(openingHash, "-" + step.charAt(0))));
-        case "group_yes" -> chain.vote(openingHash, "-y", 0, getNodeIndex());
+        case "yes", "no" -> recordSet(Map.of(openingHash, "-" + step.charAt(0)));
+        case "group_yes" -> {
+          signedChoices.add(
+              new LateBallot(
+                  epoch.number(), chain.signSheet(openingHash, "-y", 0, getNodeIndex()), null));
+          chain.vote(openingHash, "-y", 0, getNodeIndex());
+        }
         case "void_no" -> {
           Digest other = chain.openBatch(chain.createProposal(DISPATCH_RULE, "next", "1"));
-          chain.recordSets(chain.signSet(getNodeIndex(), Map.of(openingHash, "-n", other, "y")));
+          recordSet(Map.of(openingHash, "-n", other, "y"));
         }
         case "late_yes" -> recordLate(Choice.YES);
         case "late_no" -> recordLate(Choice.NO);
@@ -175,6 +180,63 @@ public class ChoiceConflictTest {
         default -> throw new IllegalArgumentException("unknown step " + step);
       }
     }
+    found = listEvidence();
+  }
+
+  private void recordSet(Map<Digest, String> choicesByBatch) {
+    BallotSet set = chain.signSet(getNodeIndex(), choicesByBatch);
+    int leafIndex = Lists.transform(set.leaves(), BallotLeaf::openingHash).indexOf(openingHash);
+    signedChoices.add(
+        new LateBallot(
+            chain.getState().epoch().number(),
+            SignedClaim.OfLeaf.fromSet(set, leafIndex).proof(),
+            null));
+    chain.recordSets(set);
+  }
+
+  private List<Evidence> listEvidence() {
+    BlockHeader opening =
+        blocks.stream()
+            .map(ExecutedBlock::block)
+            .filter(block -> block.hash().equals(openingHash))
+            .findFirst()
+            .orElseThrow()
+            .header();
+    List<Entry> entries = blocks.stream().flatMap(block -> block.entries().stream()).toList();
+    Head head =
+        chain.network().signHead(blocks.getLast().epoch(), blocks.getLast().block().header());
+    ChoiceConflict.DecisionProof decision =
+        entries.stream()
+            .filter(
+                entry ->
+                    entry.content() instanceof Entry.Decision decided
+                        && decided.proposalId().equals(proposal.id()))
+            .map(
+                entry ->
+                    new ChoiceConflict.DecisionProof(
+                        entry,
+                        new MerkleTree(entries).proveInclusion(entry.index(), entries.size()),
+                        head))
+            .findFirst()
+            .orElse(null);
+    List<Evidence> evidence = new ArrayList<>();
+    for (int index = 0; index < signedChoices.size(); index++) {
+      LateBallot first = signedChoices.get(index);
+      for (LateBallot second : signedChoices.subList(index, signedChoices.size())) {
+        boolean hasRecord = first.record() != null || second.record() != null;
+        if (first.epoch() >= opening.epoch()
+            && (hasRecord ? decision != null : first.epoch() < second.epoch())
+            && ChoiceConflict.isConflict(opening, 1, first, second, decision)) {
+          int nodeIndex =
+              chain.ledger().findEpoch(second.epoch()).orElseThrow().snapshot().indexOf(NODE_ID);
+          evidence.add(
+              new ChoiceConflict(opening, 1, first, second, hasRecord ? decision : null)
+                  .toEvidence(nodeIndex));
+        }
+      }
+    }
+    evidence.removeIf(item -> !hasValidSignatures(item) || !chain.getState().isNewEvidence(item));
+    return evidence;
   }
 
   private boolean hasValidSignatures(Evidence evidence) {
@@ -268,16 +330,6 @@ public class ChoiceConflictTest {
   }
 
   @Test
-  void theLedgerHasAProposalFromItsOpeningOn() {
-    runSteps("create");
-    assertFalse(chain.ledger().hasProposal(proposal.id()));
-    for (String step : List.of("open", "pass", "close", "restart")) {
-      runSteps(step);
-      assertTrue(chain.ledger().hasProposal(proposal.id()), step);
-    }
-  }
-
-  @Test
   void aRejoinInTheBlockOfTheEvidenceExcusesNothing() {
     runSteps("yes pass late_no");
 
@@ -290,70 +342,12 @@ public class ChoiceConflictTest {
     assertTrue(chain.getState().hasOffense(NODE_ID));
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"pass close late_yes void_no", "pass close void_no late_yes"})
-  void knownIssueALeafOnAClosedBatchIsNotComparedWithALateRecord(String steps) {
-    runSteps(steps);
-
-    assertEquals(List.of(), found, "invert this test once the index holds such leaves");
-  }
-
   @Test
-  void knownIssueARejoinAfterBothChoicesPreventsTheEntry() {
-    runSteps("yes pass late_no rejoin");
-
-    assertFalse(
-        chain.getState().isNewEvidence(found.getFirst()),
-        "invert this test once only a rejoin between the two choices excuses them");
-  }
-
-  @Test
-  void knownIssueALateRecordOfAnEpochBeforeTheOpeningIsNoOffense() {
-    runSteps("create late_no boundary open yes pass");
-
-    assertEquals(List.of(), found, "invert this test once evidence can hold such a record");
-  }
-
-  @ParameterizedTest(name = "rulesVersion={0} steps={1}")
-  @CsvSource({
-    "2, yes pass late_no, false",
-    "3, yes pass late_no, true",
-    "3, reopen, false",
-    "3, yes, false",
-    "3, late_no reopen yes, true",
-    "3, late_no boundary reopen yes, false",
-    "3, pass close void_no, true"
-  })
-  void queuesOnlyABlockThatCanHoldASecondChoice(int rulesVersion, String steps, boolean expected) {
-    openProposal(rulesVersion);
-    runSteps(steps);
-    assertEquals(expected, isLastBlockQueued());
-  }
-
-  @Test
-  void queuesABallotOnABatchWhoseOpeningBlockHoldsALateRecord() {
-    proposal = chain.createProposal(DISPATCH_RULE, "second", "1");
-    ExecutedBlock opening =
-        chain.commitBlock(
-            builder -> {
-              assertTrue(builder.addProposal(proposal));
-              assertTrue(builder.addLateBallots(signRecord(Choice.NO)));
-            });
-    chain.vote(opening.block().hash(), "y", getNodeIndex());
-    assertTrue(isLastBlockQueued());
-  }
-
-  @Test
-  void aLateRecordInABoundaryBlockQueuesNoBallotOnALaterBatch() {
-    chain.approveProposals(chain.createProposal(WEIGHT_CHANGE, TestNetwork.getNodeId(5), "9"));
-    runSteps("late_no");
-    assertEquals(1, chain.getState().epoch().number());
-    runSteps("reopen yes");
-    assertFalse(isLastBlockQueued());
-  }
-
-  private boolean isLastBlockQueued() {
-    return chain.ledger().findUncheckedHeight(chain.getState().height() - 1).isPresent();
+  void aRejoinAfterBothChoicesPreventsTheEntry() {
+    runSteps("yes pass late_no");
+    Evidence evidence = found.getFirst();
+    runSteps("rejoin");
+    assertFalse(chain.getState().isNewEvidence(evidence));
   }
 
   @ParameterizedTest(name = "rulesVersion={0}")

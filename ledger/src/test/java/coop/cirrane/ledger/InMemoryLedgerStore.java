@@ -5,7 +5,6 @@ import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
-import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.engine.BlockOutcome;
@@ -18,9 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
-import java.util.function.Predicate;
-import org.pcollections.HashTreePMap;
-import org.pcollections.PMap;
 import org.pcollections.PSortedMap;
 import org.pcollections.PSortedSet;
 import org.pcollections.TreePMap;
@@ -28,8 +24,6 @@ import org.pcollections.TreePSet;
 
 /** A store whose writes are durable only after {@link #sync}. */
 public final class InMemoryLedgerStore implements LedgerStore {
-  /** The calls of {@link ChainHistory#findBlock}, each of which decodes a block on a real disk. */
-  int historyBlockReadCount;
 
   private long readBlockByteCount;
   private long readRowByteCount;
@@ -39,7 +33,7 @@ public final class InMemoryLedgerStore implements LedgerStore {
       new MemoryLimits(1 << 17, 256 << 10, 60 << 10, 8 << 20, 16 << 20, 64, 1 << 18);
 
   private final MemoryLimits limits;
-  private final InMemoryHistory history = new InMemoryHistory(this);
+
   private Contents contents = Contents.EMPTY;
   private Contents syncedContents = Contents.EMPTY;
   private final List<Contents> unsyncedVersions = new ArrayList<>();
@@ -49,7 +43,6 @@ public final class InMemoryLedgerStore implements LedgerStore {
       PSortedMap<byte[], byte[]> rows,
       PSortedMap<Long, Block> blocks,
       PSortedMap<Long, List<Entry>> entriesByHeight,
-      PMap<Digest, PSortedMap<Long, AddedBallots>> ballotsByBatch,
       PSortedMap<Long, PSortedSet<Long>> heightsByLastNumber,
       PSortedMap<Long, Head> heads,
       PSortedMap<Long, EpochTransition> transitions)
@@ -59,7 +52,6 @@ public final class InMemoryLedgerStore implements LedgerStore {
             TreePMap.empty(Arrays::compareUnsigned),
             TreePMap.empty(),
             TreePMap.empty(),
-            HashTreePMap.empty(),
             TreePMap.empty(),
             TreePMap.empty(),
             TreePMap.empty());
@@ -145,7 +137,6 @@ public final class InMemoryLedgerStore implements LedgerStore {
             contents.rows,
             contents.blocks,
             contents.entriesByHeight,
-            contents.ballotsByBatch,
             contents.heightsByLastNumber,
             contents.heads.tailMap(height),
             contents.transitions);
@@ -160,21 +151,11 @@ public final class InMemoryLedgerStore implements LedgerStore {
   public synchronized void append(ExecutedBlock block, Optional<Head> head) {
     long height = block.block().header().height();
 
-    PMap<Digest, PSortedMap<Long, AddedBallots>> ballotsByBatch = contents.ballotsByBatch;
-    for (AddedBallots added : block.addedBallots()) {
-      ballotsByBatch =
-          ballotsByBatch.plus(
-              added.openingHash(),
-              ballotsByBatch
-                  .getOrDefault(added.openingHash(), TreePMap.empty())
-                  .plus(height, added));
-    }
     setContents(
         new Contents(
             contents.applyChanges(block.stateChanges()),
             contents.blocks.plus(height, block.block()),
             contents.entriesByHeight.plus(height, block.entries()),
-            ballotsByBatch,
             indexPages(block),
             head.isPresent() ? contents.heads.plus(height, head.get()) : contents.heads,
             block.block().header().closesEpoch()
@@ -191,7 +172,6 @@ public final class InMemoryLedgerStore implements LedgerStore {
             contents.applyChanges(changes),
             contents.blocks,
             contents.entriesByHeight,
-            contents.ballotsByBatch,
             contents.heightsByLastNumber,
             contents.heads,
             contents.transitions));
@@ -208,7 +188,6 @@ public final class InMemoryLedgerStore implements LedgerStore {
             contents.applyChanges(changes),
             contents.blocks,
             contents.entriesByHeight,
-            contents.ballotsByBatch,
             contents.heightsByLastNumber,
             contents.heads.plus(base.head().header().height(), base.head()),
             transitions));
@@ -267,19 +246,6 @@ public final class InMemoryLedgerStore implements LedgerStore {
     return Optional.ofNullable(block);
   }
 
-  @Override
-  public synchronized void scanBallotBlocks(
-      AddedBallots filter, long fromHeight, Predicate<Block> visitor) {
-    for (Map.Entry<Long, AddedBallots> row :
-        contents.ballotsByBatch.getOrDefault(filter.openingHash(), TreePMap.empty()).entrySet()) {
-      if (row.getKey() >= fromHeight
-          && row.getValue().intersects(filter)
-          && !visitor.test(contents.blocks.get(row.getKey()))) {
-        return;
-      }
-    }
-  }
-
   private PSortedMap<Long, PSortedSet<Long>> indexPages(ExecutedBlock block) {
     PSortedMap<Long, PSortedSet<Long>> index = contents.heightsByLastNumber;
     if (block instanceof BlockOutcome outcome) {
@@ -305,12 +271,6 @@ public final class InMemoryLedgerStore implements LedgerStore {
       throw new HistoryUnavailableException("the store lacks the page of number " + number);
     }
     return new PageHistory(page.getKey(), List.copyOf(page.getValue()));
-  }
-
-  @Override
-  public synchronized Optional<ChainHistory> openHistory() {
-    history.addMissingBlocks(contents.blocks, contents.entriesByHeight);
-    return Optional.of(history);
   }
 
   @Override

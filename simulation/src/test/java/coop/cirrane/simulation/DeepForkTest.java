@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
+import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.consensus.protocol.EpochCertificate;
 import coop.cirrane.consensus.protocol.Message;
@@ -15,6 +16,7 @@ import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.NodeSet;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.evidence.OffenseKind;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Statement;
@@ -30,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -153,6 +156,32 @@ class DeepForkTest extends ClusterTest {
     sendFinalization(node, rival, 3, true);
     advanceSeconds(5);
     assertEquals(isInOldEpoch, node.getStatus().phase() == ReplicaStatus.Phase.HALTED);
+  }
+
+  @Test
+  void aStoredNullificationNamesTheSignersOfAFinalizationOfASkippedView() {
+    start(createOptions(1, 4).setBehavior(0, SCRIPTED));
+    cluster.getInvariants().disable();
+    SimulatedNode node = cluster.getNode(2);
+    submitProposals(node, 3);
+    advanceSeconds(1);
+    Block skipped = createRivalBlock(node);
+    cluster.getLeader().execute(Replica::yieldLeadership);
+    advanceSeconds(1);
+    submitProposals(node, 20);
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runUntilReady(TIMEOUT);
+
+    sendFinalization(node, skipped, 3, true);
+    Invariants.Fork fork = runUntilHalted(node);
+    assertEquals(Optional.empty(), fork.first().findEvidence(fork.second()));
+    Evidence evidence =
+        fork.first()
+            .findEvidence(fork.second(), node.getProcess().getLedger().getVoteArchive())
+            .orElseThrow();
+    assertEquals(OffenseKind.FINALIZE_AND_NULLIFY, evidence.kind());
+    assertTrue(((Evidence.OfClaims) evidence).verify(cluster.getScheme(), fork.first().epoch()));
   }
 
   /** Replaces the keys of nodes 1 to {@code rotatedCount}, in one epoch each. */

@@ -19,6 +19,7 @@ import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.evidence.OffenseKind;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
@@ -33,6 +34,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
@@ -517,6 +519,49 @@ class DurableSignatureTest extends OffenseTest {
     advanceSeconds(40);
     send(holder, conflicting);
     assertProved(OffenseKind.DOUBLE_NOTARIZE);
+  }
+
+  /** The restarts follow two generations of the log, so only the row of the window has the vote. */
+  @Test
+  void aStoredVoteMeetsAConflictingOneAfterARestart() {
+    SimulatedNode holder = getFollowers().getFirst();
+    Message conflicting = sendAgreeingVote(holder);
+    for (int count = 0; count < 4; count++) {
+      submitProposals(200);
+      advanceSeconds(35);
+    }
+    restartHonestNodes(Restart.POWER_LOSS);
+    send(getFollowers().getLast(), conflicting);
+    assertProved(OffenseKind.DOUBLE_NOTARIZE);
+  }
+
+  /** The table keeps the windows of 64 epochs. */
+  @ParameterizedTest(name = "{0}")
+  @EnumSource(names = {"DOUBLE_FINALIZE", "FINALIZE_AND_NULLIFY"})
+  void aVoteOlderThanTheTableIsComparedWithTheStoredCertificates(OffenseKind kind) {
+    SimulatedNode holder = getFollowers().getFirst();
+    // Without two honest nodes, each certificate includes the offender.
+    List<SimulatedNode> paused = getFollowers().subList(1, 3);
+    paused.forEach(SimulatedNode::pause);
+    submitProposal();
+    advanceSeconds(1);
+    long view = cluster.getInvariants().getBlocks().getLast().view();
+    if (kind == OffenseKind.FINALIZE_AND_NULLIFY) {
+      cluster.getLeader().execute(Replica::yieldLeadership);
+      advanceSeconds(3);
+      view = Views.getLastView(Views.getWindow(view));
+    }
+    Message conflicting =
+        adversary.signVote(new Statement(VoteKind.FINALIZE, view, adversary.drawDigest()));
+    paused.forEach(SimulatedNode::start);
+    cluster.runUntilCaughtUp(TIMEOUT);
+    closeEpochs(66);
+    advanceSeconds(40);
+    assertEquals(
+        Optional.empty(),
+        holder.getProcess().getLedger().getVoteArchive().findWindow(new EpochView(0, view)));
+    send(holder, conflicting);
+    assertProved(kind);
   }
 
   /** The transport closes a connection after 30 s of silence, and may replace it at once. */

@@ -186,12 +186,6 @@ public class PlantedFaultTest {
   }
 
   @Test
-  void oneQuotaThatRefusesNewRecordsIsCaught() {
-    patch("consensus.evidence.RecordHolder", "replaceRecords", replaceBody(CodeBuilder::return_));
-    assertCaught("EVIDENCE_DELAY", BehaviorKind.FILLS_QUOTAS);
-  }
-
-  @Test
   void losingSignaturesInACrashIsCaught() {
     patch("consensus.evidence.OffenseDetector", "restoreEntry", replaceBody(CodeBuilder::return_));
     String violation =
@@ -220,6 +214,7 @@ public class PlantedFaultTest {
   @Test
   void countingAContradictionWithoutAnEntryIsCaught() {
     patch("ledger.engine.EvidenceLog", "addContradiction", replaceBody(CodeBuilder::return_));
+    patch("ledger.engine.EvidenceLog", "isNewContradiction", returnConstant(false));
     patch("consensus.evidence.RecordHolder", "addRecord", replaceBody(CodeBuilder::return_));
     assertCaught("UNPROVED_CONFLICT", BehaviorKind.COVERT_CONFLICTING_BALLOTS);
   }

@@ -2,10 +2,8 @@ package coop.cirrane.ledger.archive;
 
 import coop.cirrane.core.api.EntryBallots;
 import coop.cirrane.core.block.Head;
-import coop.cirrane.core.evidence.EpochRecord;
 import coop.cirrane.core.receipt.ConflictProof;
 import coop.cirrane.core.receipt.RangeReceipt;
-import java.util.Optional;
 
 /**
  * The proofs of the entries of rules version 4. It is thread-safe, and throws like {@link
@@ -22,11 +20,4 @@ public interface ProofArchive {
 
   /** Returns a decision's counted and late ballots, by the node indexes of its weight epoch. */
   EntryBallots readBallots(long ledgerIndex);
-
-  /**
-   * Returns the stored record that gave a voter its ballot on a proposal, open or decided: its
-   * first one by the deadline under the keys that it has had without a change up to {@code
-   * epochNumber}. A holder compares another record of that voter and epoch with it.
-   */
-  Optional<EpochRecord> findCountedRecord(long proposalNumber, int voterNumber, long epochNumber);
 }

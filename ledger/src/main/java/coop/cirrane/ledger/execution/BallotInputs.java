@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
 import coop.cirrane.core.Limits;
-import coop.cirrane.core.ballot.BallotLeaf;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.BatchBallots;
@@ -17,7 +16,6 @@ import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.ledger.BallotLimits;
 import coop.cirrane.ledger.LedgerLimits;
 import coop.cirrane.ledger.Rejection;
-import coop.cirrane.ledger.UncountedBallots;
 import coop.cirrane.ledger.quota.ByteBudgets;
 import coop.cirrane.ledger.state.Admissions;
 import coop.cirrane.ledger.state.BatchSummary;
@@ -73,8 +71,7 @@ final class BallotInputs {
 
   private final List<LateBallots> lateBallots = new ArrayList<>();
   private final List<Withdrawal> withdrawals = new ArrayList<>();
-  private final Map<Integer, UncountedBallots.Conflict> conflictsBySigner = new TreeMap<>();
-  private final List<BallotSet> setsWithVoidLeaves = new ArrayList<>();
+
   private final int[] version1LaterSheetCounts;
   private @Nullable SignerBudgets budgets;
   private boolean hasTakenTokens;
@@ -170,9 +167,7 @@ final class BallotInputs {
     if (!chargeSigners(update, signers, words)) {
       return Optional.of("a ballot record adds no ballot of a signer that is within its limit");
     }
-    for (int signerIndex : signers) {
-      findConflict(update, signerIndex, words);
-    }
+
     registerVote(update);
     update.addRecord(record);
     work.chargeStaged();
@@ -232,7 +227,6 @@ final class BallotInputs {
     work.clearStaged();
     int addedByteCount = set.getByteCount();
     int chargedByteCount = set.getChoiceByteCount();
-    int ballotCount = 0;
     int newBallotCount = 0;
     int addedBatchCount = 0;
     int addedLoad = 0;
@@ -242,7 +236,6 @@ final class BallotInputs {
       LeafTarget target = leafTargets[index];
       BatchUpdate update = target.update;
       addedByteCount += target.isInTable ? 0 : Digest.LENGTH;
-      ballotCount += choices.countBallots();
       // The limit comes first, because finding new ballots can load the tally from the store.
       if (update != null
           && !update.hasBallots()
@@ -269,9 +262,7 @@ final class BallotInputs {
       return Optional.of(TOO_MUCH_WORK);
     }
     work.chargeStaged();
-    if (newBallotCount < ballotCount) {
-      findUncountedBallots(set);
-    }
+
     for (int index = 0; index < set.getLeafCount(); index++) {
       LeafTarget target = leafTargets[index];
       SparseChoices newChoices = newChoicesByLeaf[index];
@@ -299,57 +290,6 @@ final class BallotInputs {
       BatchUpdate update = leafTargets[index].update;
       prefetchedBits ^= update == null ? 0 : update.getTally().prefetchRow(set.signerIndex());
     }
-  }
-
-  private void findUncountedBallots(BallotSet set) {
-    boolean hasVoidLeaf = false;
-    for (BallotLeaf leaf : set.leaves()) {
-      BatchUpdate update = findUpdate(leaf.openingHash());
-      hasVoidLeaf |= update == null || !leaf.fitsBatchSize(update.batch.header().batchSize());
-      if (update != null) {
-        findConflict(
-            update,
-            set.signerIndex(),
-            update.getTally().toWords(leaf.choices().toVector(leaf.choices().getEndPosition())));
-      }
-    }
-    if (hasVoidLeaf) {
-      setsWithVoidLeaves.add(set);
-    }
-  }
-
-  private void findConflict(BatchUpdate update, int signerIndex, long[] words) {
-    int position = update.getTally().findConflict(signerIndex, words);
-    if (position >= 0) {
-      conflictsBySigner.putIfAbsent(
-          signerIndex, new UncountedBallots.Conflict(signerIndex, update.batch.hash(), position));
-    }
-  }
-
-  UncountedBallots listUncountedBallots() {
-    return new UncountedBallots(
-        List.copyOf(conflictsBySigner.values()), List.copyOf(setsWithVoidLeaves));
-  }
-
-  /**
-   * Returns whether a choice of this block can contradict a late record or a ballot of another
-   * epoch. A late record can precede the opening of its proposal. Requires that all updates are
-   * registered.
-   */
-  boolean needsHistoryCheck() {
-    if (parent.epoch().rulesVersion() < RulesVersion.THIRD) {
-      return false;
-    }
-    if (!lateBallots.isEmpty() || !setsWithVoidLeaves.isEmpty()) {
-      return true;
-    }
-    if (updatesByHeight.isEmpty()) {
-      return false;
-    }
-    BatchSummary oldest = updatesByHeight.firstEntry().getValue().batch;
-    byte[] row = overlay.getState(StateKeys.forLateRecordHeight());
-    return oldest.header().epoch() < parent.epoch().number()
-        || (row != null && Longs.fromByteArray(row) > parent.root.boundaryHeight());
   }
 
   private static @Nullable SparseChoices findNewChoices(

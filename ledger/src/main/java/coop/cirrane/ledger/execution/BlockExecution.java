@@ -9,7 +9,6 @@ import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.epoch.SnapshotChange;
 import coop.cirrane.ledger.AddedBallots;
 import coop.cirrane.ledger.LedgerLimits;
-import coop.cirrane.ledger.UncountedBallots;
 import coop.cirrane.ledger.state.BatchContents;
 import coop.cirrane.ledger.state.BatchIndex;
 import coop.cirrane.ledger.state.BatchSummary;
@@ -46,8 +45,7 @@ final class BlockExecution {
   private final OutcomeEvaluator evaluator;
   private final List<BatchSummary> previousBatches = new ArrayList<>();
   private final List<AddedBallots> addedBallots = new ArrayList<>();
-  private final UncountedBallots uncountedBallots;
-  private final boolean needsHistoryCheck;
+
   private final List<Digest> closedBatches = new ArrayList<>();
   private final List<Long> removedHeights = new ArrayList<>();
   private final BatchTerms openedTerms;
@@ -74,7 +72,7 @@ final class BlockExecution {
     this.newBatch = newBatch;
     height = parent.height() + 1;
     batches = new BatchIndex.Editor(parent.batches);
-    uncountedBallots = ballots.listUncountedBallots();
+
     RecentLeaders leaders = RecentLeaders.EMPTY;
     long expiryTimeMs = timestampMs;
     if (parent.epoch().isVersion1()) {
@@ -89,7 +87,7 @@ final class BlockExecution {
 
     completeParentRow();
     registerExpiredBatches(ballots, expiryTimeMs);
-    needsHistoryCheck = ballots.needsHistoryCheck();
+
     ballots.getUpdates().forEach(this::updateBatch);
     ballots.writeSignerRows();
     newBatch.replacedBatches.forEach(this::removeBatch);
@@ -242,7 +240,6 @@ final class BlockExecution {
         Collections.unmodifiableList(evaluator.decisions),
         opened.map(state::createView),
         Collections.unmodifiableList(addedBallots),
-        uncountedBallots,
         Collections.unmodifiableList(closedBatches),
         Collections.unmodifiableList(appender.nodes),
         nextSnapshot
@@ -260,9 +257,7 @@ final class BlockExecution {
     changes.addAll(OpenIndex.listChanges(parent, state, previousBatches, spilled));
     removedHeights.forEach(
         removed -> changes.add(table.createDelete(StateKeys.forImportedBlock(removed))));
-    if (needsHistoryCheck) {
-      changes.add(table.createPut(StateKeys.forUncheckedBlock(height), new byte[] {1}));
-    }
+
     return Collections.unmodifiableList(changes);
   }
 }

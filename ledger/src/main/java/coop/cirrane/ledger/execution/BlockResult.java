@@ -9,7 +9,6 @@ import coop.cirrane.ledger.AddedBallots;
 import coop.cirrane.ledger.Batch;
 import coop.cirrane.ledger.DecidedProposal;
 import coop.cirrane.ledger.ExecutedBlock;
-import coop.cirrane.ledger.UncountedBallots;
 import coop.cirrane.ledger.state.BatchSummary;
 import coop.cirrane.ledger.state.ChainState;
 import coop.cirrane.ledger.table.MerkleNode;
@@ -30,7 +29,6 @@ record BlockResult(
     List<DecidedProposal> decisions,
     Optional<Batch> openedBatch,
     List<AddedBallots> addedBallots,
-    UncountedBallots uncountedBallots,
     List<Digest> closedBatches,
     List<MerkleNode> merkleNodes,
     List<SnapshotChange> snapshotChanges,

@@ -13,7 +13,6 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.RulesVersion;
-import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.ExecutedBlock;
@@ -23,25 +22,17 @@ import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.ledger.PageHistory;
-import coop.cirrane.ledger.SignerBallots;
-import coop.cirrane.ledger.UnrecordedChoices;
-import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.engine.LedgerEngine;
-import coop.cirrane.ledger.offense.ChoiceConflictFinder;
 import coop.cirrane.ledger.offense.VoteArchive;
 import coop.cirrane.ledger.state.StateContext;
 import coop.cirrane.ledger.state.Tip;
-import coop.cirrane.ledger.table.StateKeys;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 
 /** The ledger's rules over a {@link LedgerStore}. docs/reference/ledger.md describes them. */
 public final class StateMachine implements Ledger {
   private volatile StateContext context;
   private volatile Rules rules;
-  private volatile ChoiceConflictFinder conflictFinder;
 
   /** Loads the finalized state from {@code store}, which is empty for a new ledger. */
   public StateMachine(Genesis genesis, SignatureScheme scheme, LedgerStore store) {
@@ -57,7 +48,6 @@ public final class StateMachine implements Ledger {
   public StateMachine(StateContext context) {
     this.context = context;
     rules = loadRules(context);
-    conflictFinder = createConflictFinder();
   }
 
   private static Rules loadRules(StateContext context) {
@@ -75,11 +65,6 @@ public final class StateMachine implements Ledger {
     return Math.min(epoch.rulesVersion(), context.latestRulesVersion) >= RulesVersion.FOURTH;
   }
 
-  private ChoiceConflictFinder createConflictFinder() {
-    return new ChoiceConflictFinder(
-        context, getFinalizedState().height(), hash -> findPackedBatch(hash).isPresent());
-  }
-
   /** Continues from the checkpoint that the store has installed. */
   public void reloadState() {
     reloadState(
@@ -90,7 +75,6 @@ public final class StateMachine implements Ledger {
   private void reloadState(StateContext next) {
     rules = loadRules(next);
     context = next;
-    conflictFinder = createConflictFinder();
   }
 
   public StateContext getContext() {
@@ -214,54 +198,6 @@ public final class StateMachine implements Ledger {
   @Override
   public Optional<Block> findBlock(long height) {
     return context.store.findHistoryBlock(height);
-  }
-
-  @Override
-  public boolean hasProposal(Digest proposalId) {
-    return context
-            .store
-            .openHistory()
-            .orElseThrow(() -> new HistoryUnavailableException("the store keeps no history"))
-            .hasDecision(proposalId)
-        || getFinalizedState().findOpenPosition(proposalId).isPresent();
-  }
-
-  @Override
-  public SignerBallots.Page readBallots(
-      long epochNumber, SignerBallots selection, long fromHeight) {
-    return new SignerBallotReader(context.store, selection).readPage(epochNumber, fromHeight);
-  }
-
-  @Override
-  public List<Evidence> findChoiceConflicts(long height) {
-    return conflictFinder.findBallotEvidence(height);
-  }
-
-  @Override
-  public List<Evidence> findRecordConflicts(long height, int signerIndex) {
-    return conflictFinder.findRecordEvidence(height, signerIndex);
-  }
-
-  @Override
-  public OptionalLong findUncheckedHeight(long afterHeight) {
-    List<Long> heights = new ArrayList<>();
-    context.table.scanState(
-        StateKeys.forUncheckedBlock(afterHeight + 1),
-        StateKeys.forUncheckedBlock(Long.MAX_VALUE),
-        (key, _) -> !heights.add(StateKeys.readHeight(key)));
-    return heights.stream().mapToLong(Long::longValue).findFirst();
-  }
-
-  @Override
-  public UnrecordedChoices.Comparison compareWithChain(
-      UnrecordedChoices choices, UnrecordedChoices.Rivals rivals) {
-    return conflictFinder.compareWithChain(choices, rivals);
-  }
-
-  @Override
-  public void markChecked(long height) {
-    context.store.writeState(
-        List.of(context.table.createDelete(StateKeys.forUncheckedBlock(height))));
   }
 
   @Override

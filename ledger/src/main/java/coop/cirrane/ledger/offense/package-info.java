@@ -1,2 +1,2 @@
-/** Finds the conflicting choices that only the stored history shows. */
+/** The stored votes and the comparisons from which a node forms evidence. */
 package coop.cirrane.ledger.offense;

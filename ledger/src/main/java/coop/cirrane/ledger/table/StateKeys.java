@@ -25,7 +25,8 @@ public final class StateKeys {
   private static final byte OPEN_PROPOSAL = 0x06;
   private static final byte LEGACY_TERMS = 0x07;
   private static final byte TERMS = 0x08;
-  private static final byte UNCHECKED_BLOCK = 0x0a;
+  // Release 0.3.0 left rows under 0x0a.
+
   private static final byte BACKFILL_ANCHOR = 0x0f;
   private static final byte BATCH = 0x10;
   private static final byte CARRIED_PROPOSALS = 0x11;
@@ -96,11 +97,6 @@ public final class StateKeys {
   /** Releases before 0.3.0 stored a batch's terms here, without the numbers of changes. */
   public static byte[] forLegacyTerms(long height) {
     return createKey(LEGACY_TERMS, height);
-  }
-
-  /** A block whose choices this node has yet to compare with the stored history. */
-  public static byte[] forUncheckedBlock(long height) {
-    return createKey(UNCHECKED_BLOCK, height);
   }
 
   public static byte[] forNodeAdmission(String nodeId) {

@@ -327,21 +327,6 @@ public final class Tally {
     return count;
   }
 
-  /** Returns the first position at which {@code words} contradict the node's ballot, or -1. */
-  public int findConflict(int nodeIndex, long[] words) {
-    long[] row = readRow(nodeIndex);
-    for (int index = 0; index < wordCount; index++) {
-      long conflicts =
-          ChoiceVector.markBallots(words[index] ^ row[index])
-              & ChoiceVector.markBallots(words[index])
-              & ChoiceVector.markBallots(row[index]);
-      if (conflicts != 0) {
-        return index * POSITIONS_PER_WORD + Long.numberOfTrailingZeros(conflicts) / 2;
-      }
-    }
-    return -1;
-  }
-
   /** Requires a child, and ballots that fit the batch and that the node lacks. */
   public void addNewBallots(int nodeIndex, SparseChoices choices) {
     TallyDelta added = requireNonNull(delta);

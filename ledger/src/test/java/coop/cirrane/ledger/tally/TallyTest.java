@@ -210,12 +210,7 @@ class TallyTest {
             parent.tally.countNewBallots(signer, sparse));
         assertEquals(
             choices.subtract(earlier).countBallots(), tally.countNewBallots(signer, sparse));
-        assertEquals(
-            IntStream.range(0, size)
-                .filter(at -> choices.copyRange(at, 1).conflictsWith(earlier.copyRange(at, 1)))
-                .findFirst()
-                .orElse(-1),
-            tally.findConflict(signer, tally.toWords(choices)));
+
         expected[signer] = earlier.fillBlanks(choices);
         TallyRows.writeBallots(tally.getRowWriter(), signer, sparse);
       }

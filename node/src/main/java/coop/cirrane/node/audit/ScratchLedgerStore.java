@@ -9,7 +9,6 @@ import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteReader;
-import coop.cirrane.ledger.AddedBallots;
 import coop.cirrane.ledger.CheckpointBase;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerStore;
@@ -40,7 +39,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -121,10 +119,6 @@ final class ScratchLedgerStore implements LedgerStore, Closeable {
                 Optional.ofNullable(spilledBlocks.getState(Longs.toByteArray(height)))
                     .map(bytes -> ByteReader.decode(bytes, Block::read)));
   }
-
-  /** An audit keeps no history. */
-  @Override
-  public void scanBallotBlocks(AddedBallots filter, long fromHeight, Predicate<Block> visitor) {}
 
   @Override
   public Optional<Head> findLatestHead() {

@@ -10,8 +10,6 @@ import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.ledger.AddedBallots;
-import coop.cirrane.ledger.ChainHistory;
 import coop.cirrane.ledger.CheckpointBase;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
@@ -42,7 +40,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiPredicate;
 import java.util.function.LongFunction;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -351,21 +348,6 @@ public final class DiskLedgerStore implements LedgerStore {
       throw new DamagedBlockException(height);
     }
     return archived.map(ArchivedBlock::block);
-  }
-
-  @Override
-  public void scanBallotBlocks(AddedBallots filter, long fromHeight, Predicate<Block> visitor) {
-    BallotIndex.scanHeights(
-        index,
-        filter,
-        fromHeight,
-        manifest.tip().height() + 1,
-        height -> findHistoryBlock(height).map(visitor::test).orElse(true));
-  }
-
-  @Override
-  public Optional<ChainHistory> openHistory() {
-    return Optional.of(new DiskChainHistory(this));
   }
 
   /** Reports no damage: the caller then reads the whole block, which does. */

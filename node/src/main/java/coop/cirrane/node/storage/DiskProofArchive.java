@@ -123,22 +123,6 @@ final class DiskProofArchive implements ProofArchive {
         .orElseThrow();
   }
 
-  @Override
-  public Optional<EpochRecord> findCountedRecord(
-      long proposalNumber, int voterNumber, long epochNumber) {
-    checkArgument(
-        proposalNumber >= 0 && voterNumber >= 0 && epochNumber >= 0,
-        "proposalNumber %s, voterNumber %s and epochNumber %s must be >= 0",
-        proposalNumber,
-        voterNumber,
-        epochNumber);
-    return findCountedRecord(
-        proposalNumber,
-        voterNumber,
-        epochNumber,
-        Math.min(store.getManifest().tip().height(), store.getFirstHeight(epochNumber + 1) - 1));
-  }
-
   private Optional<EpochRecord> findCountedRecord(
       long number, int voterNumber, long epochNumber, long lastHeight) {
     return new PageReader(store, source, lastHeight)

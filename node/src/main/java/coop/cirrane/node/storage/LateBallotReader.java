@@ -11,11 +11,10 @@ import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.receipt.BallotColumn;
 import coop.cirrane.core.receipt.LateBallot;
-import coop.cirrane.ledger.ChainHistory;
-import coop.cirrane.ledger.ChainHistory.LateRow;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.ledger.archive.BallotCollector;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
+import coop.cirrane.node.storage.LateRowIndex.LateRow;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -138,8 +137,8 @@ final class LateBallotReader {
   private void readLateRecords() {
     Digest proposalId = decision.proposalId();
     long deadlineMs = opening.getProposal(decision.position()).proposal().deadlineMs();
-    ChainHistory history = new DiskChainHistory(store);
-    LateRow row = history.findLateRow(proposalId, new LateRow(entry.epoch(), 0, 0)).orElse(null);
+    LateRowIndex index = new LateRowIndex(store);
+    LateRow row = index.findLateRow(proposalId, new LateRow(entry.epoch(), 0, 0)).orElse(null);
     while (row != null) {
       long epoch = row.epoch();
       int signerIndex = row.signerIndex();
@@ -158,7 +157,7 @@ final class LateBallotReader {
             .ifPresent(record -> addBallot(height, new LateBallot(epoch, null, record)));
       }
       LateRow next = new LateRow(epoch, signerIndex + (isLate ? 1 : 0), decidingHeight + 1);
-      row = history.findLateRow(proposalId, next).orElse(null);
+      row = index.findLateRow(proposalId, next).orElse(null);
     }
   }
 

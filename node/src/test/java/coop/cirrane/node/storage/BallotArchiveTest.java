@@ -1,6 +1,5 @@
 package coop.cirrane.node.storage;
 
-import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -20,9 +19,7 @@ import coop.cirrane.core.receipt.LateBallot;
 import coop.cirrane.core.receipt.ReceiptBundle;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.core.receipt.VerifiedReceipt;
-import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.LedgerState;
-import coop.cirrane.ledger.SignerBallots;
 import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.archive.BundleTooLargeException;
@@ -30,13 +27,11 @@ import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Random;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -249,35 +244,6 @@ class BallotArchiveTest {
   }
 
   @Test
-  void aComparisonOfBallotsWaitsForTheRepairOfADamagedBlock() throws IOException {
-    SignerBallots selection;
-    long height;
-    try (LedgerStorage storage = openStorage(network)) {
-      TestChain chain = new TestChain(network, storage.getStore());
-      selection = new SignerBallots(openRules(chain, 1), 0, BitSet.valueOf(new long[] {1}));
-      storage.getStore().sealSegments();
-      height = chain.approveBatch(selection.openingHash()).state().height();
-      chain.advanceTime(20_000);
-      chain.commitEmptyBlock();
-      chain.commitEmptyBlock();
-    }
-    Path file = TestFiles.listSegments(directory).getLast();
-    TestFiles.flipBit(file, 40);
-    try (LedgerStorage storage = openStorage(network)) {
-      Ledger ledger = storage.getLedger();
-      assertThrows(HistoryUnavailableException.class, () -> ledger.findBlock(height));
-      assertEquals(
-          new SignerBallots.Page(List.of(), OptionalLong.of(height), true),
-          ledger.readBallots(0, selection, 0));
-      assertEquals(Set.of(height), storage.getStore().getBlocks().getDamagedHeights());
-    }
-    TestFiles.flipBit(file, 40);
-    try (LedgerStorage storage = openStorage(network)) {
-      assertEquals(1, storage.getLedger().readBallots(0, selection, height).claims().size());
-    }
-  }
-
-  @Test
   void findsNoDecisionForAnIdWithAnotherLastDigit() throws IOException {
     Digest proposalId;
     try (LedgerStorage storage = openStorage(network)) {
@@ -330,17 +296,8 @@ class BallotArchiveTest {
     TestFiles.flipBit(TestFiles.listSegments(directory).getLast(), 40);
     try (LedgerStorage storage =
         LedgerStorage.open(directory, network.genesis(), network.scheme(), _ -> {})) {
-      assertAll(
-          () ->
-              assertThrows(
-                  HistoryUnavailableException.class, () -> storage.getArchive().readLateBallots(0)),
-          () ->
-              assertEquals(
-                  new SignerBallots.Page(List.of(), OptionalLong.of(0), true),
-                  storage
-                      .getLedger()
-                      .readBallots(
-                          1, new SignerBallots(batch, 5, BitSet.valueOf(new long[] {1})), 0)));
+      assertThrows(
+          HistoryUnavailableException.class, () -> storage.getArchive().readLateBallots(0));
     }
   }
 }

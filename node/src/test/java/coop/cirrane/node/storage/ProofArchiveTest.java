@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import coop.cirrane.core.api.KeyHistory;
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.block.Head;
@@ -21,10 +22,13 @@ import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.evidence.EpochRecord;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.range.RangeChoices;
+import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.receipt.BundleReader;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.core.receipt.VerifiedReceipt;
 import coop.cirrane.ledger.DecidedProposal;
+import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.ledger.archive.BundleStream;
@@ -32,8 +36,9 @@ import coop.cirrane.ledger.archive.Contradiction;
 import coop.cirrane.ledger.archive.EntryDetails;
 import coop.cirrane.ledger.archive.EntryFilter;
 import coop.cirrane.ledger.archive.LedgerArchive;
-import coop.cirrane.ledger.archive.ProofArchive;
 import coop.cirrane.ledger.engine.BlockOutcome;
+import coop.cirrane.ledger.engine.EngineState;
+import coop.cirrane.ledger.offense.RecordComparator;
 import coop.cirrane.ledger.table.KeyValue;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -41,6 +46,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -109,22 +115,35 @@ class ProofArchiveTest {
   }
 
   @Test
-  void findsTheRecordThatTheTallyCounted() throws IOException {
+  void aRecordIsComparedWithTheOneThatTheTallyCounted() throws IOException {
     RandomLedger ledger = RandomLedger.create(3, 150);
     ledger.openFilledStorage(directory).close();
     try (LedgerStorage storage = ledger.openStorage(directory)) {
-      ProofArchive proofs = storage.getArchive().getProofs();
-      long endNumber = ledger.getChain().getState().nextNumber();
-      for (long number = 0; number < endNumber; number++) {
-        for (int voterNumber = 0; voterNumber < 7; voterNumber++) {
-          Optional<EpochRecord> expected =
-              Optional.ofNullable(ledger.countedRecords.get(number, voterNumber));
-          long epoch =
-              expected.map(EpochRecord::epoch).orElse(ledger.getChain().getSnapshot().epoch());
-          assertEquals(expected, proofs.findCountedRecord(number, voterNumber, epoch));
-        }
+      Ledger stored = storage.getLedger();
+      EngineState state = (EngineState) stored.getFinalizedState();
+      assertFalse(ledger.countedRecords.isEmpty());
+      for (var counted : ledger.countedRecords.cellSet()) {
+        long number = counted.getRowKey();
+        EpochRecord expected = counted.getValue();
+        RangeRecord record = expected.record();
+        var comparator =
+            new RecordComparator(
+                stored,
+                state.getHeaderLog(),
+                stored.findEpoch(expected.epoch()).orElseThrow(),
+                counted.getColumnKey());
+        RangeChoices opposite =
+            RangeChoices.of(
+                Map.of(number, record.choices().get(number) == Choice.NO ? Choice.YES : Choice.NO));
+        EpochRecord held =
+            new EpochRecord(
+                expected.epoch(), new RangeRecord(record.anchor(), opposite, record.attestation()));
+        assertTrue(comparator.compareWithPage(expected, number).isRecorded());
+        assertTrue(
+            comparator.compareWithPage(held, number).evidence().stream()
+                .anyMatch(found -> ((Evidence.OfRecords) found).first().equals(expected)));
       }
-      assertThrows(IllegalArgumentException.class, () -> proofs.findCountedRecord(endNumber, 0, 0));
+      assertThrows(IllegalArgumentException.class, () -> stored.getPageHistory(state.nextNumber()));
     }
   }
 

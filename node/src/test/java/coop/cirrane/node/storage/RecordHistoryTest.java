@@ -64,9 +64,7 @@ class RecordHistoryTest {
       }
       assertEquals(0, countRows(storage, 'K'));
       ledger.assertComplete(storage);
-      assertThrows(
-          HistoryUnavailableException.class,
-          () -> storage.getArchive().getProofs().findCountedRecord(1, 0, 1));
+      assertThrows(HistoryUnavailableException.class, () -> storage.getLedger().getPageHistory(1));
     }
     try (LedgerStorage storage = ledger.openStorage(data)) {
       ledger.assertComplete(storage);
@@ -135,8 +133,7 @@ class RecordHistoryTest {
       assertTrue(archive.readEntryDetails(beforeGap.index(), 1).getFirst().proposal().isPresent());
       long number = ((Entry.Decision) beforeGap.content()).count().orElseThrow().proposalNumber();
       assertThrows(
-          HistoryUnavailableException.class,
-          () -> archive.getProofs().findCountedRecord(number, 1_000, head.header().epoch()));
+          HistoryUnavailableException.class, () -> storage.getLedger().getPageHistory(number));
     }
     try (LedgerStorage storage = ledger.openStorage(directory)) {
       backfill(source, storage, Long.MAX_VALUE);

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.core.api.ReceiptFile;
 import coop.cirrane.core.ballot.BallotRecord;
+import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.block.Block;
@@ -19,9 +20,11 @@ import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.receipt.ChoiceConflict;
 import coop.cirrane.core.receipt.EpochChain;
 import coop.cirrane.core.receipt.EvidenceProof;
 import coop.cirrane.core.receipt.LateBallot;
@@ -167,15 +170,31 @@ final class UpgradeVectorGenerator {
   private void addChoiceConflicts() {
     SignedProposal proposal = chain.createProposal(RULE, "conflict", "1");
     Digest batch = chain.openBatch(proposal);
+    BlockHeader opening = chain.getState().findBatch(batch).orElseThrow().openingHeader();
+    LateBallot yes = new LateBallot(opening.epoch(), chain.signSheet(batch, "y", 0, 1), null);
     chain.vote(batch, "y", 0, 1);
     changeCharter(RULE, "{\"threshold_percent\":85}");
-    chain.recordSets(chain.signSet(0, Map.of(batch, "n")));
-    List<Evidence> evidence =
-        new ArrayList<>(chain.ledger().findChoiceConflicts(chain.getState().height()));
-    LateBallots record =
-        chain.network().signLateBallots(chain.getState().epoch(), 1, 0, proposal.id(), Choice.NO);
+    Epoch epoch = chain.getState().epoch();
+    BallotSet set = chain.signSet(0, Map.of(batch, "n"));
+    chain.recordSets(set);
+    LateBallots record = chain.network().signLateBallots(epoch, 1, 0, proposal.id(), Choice.NO);
     chain.commitBlock(builder -> checkState(builder.addLateBallots(record)));
-    evidence.add(chain.ledger().findRecordConflicts(chain.getState().height(), 1).getLast());
+    copyBlocksToStorage();
+    Head head = getEpochChain().head();
+    Entry decision = getReceipt(proposal).entry();
+    var decisionProof =
+        new ChoiceConflict.DecisionProof(
+            decision,
+            storage.getArchive().proveInclusion(decision.index(), head.header().ledgerSize()),
+            head);
+    LateBallot no =
+        new LateBallot(epoch.number(), SignedClaim.OfLeaf.fromSet(set, 0).proof(), null);
+    List<Evidence> evidence =
+        List.of(
+            new ChoiceConflict(opening, 0, yes, no, null).toEvidence(0),
+            new ChoiceConflict(
+                    opening, 0, yes, new LateBallot(epoch.number(), null, record), decisionProof)
+                .toEvidence(1));
     List<Entry> offenses =
         chain
             .commitBlock(builder -> evidence.forEach(item -> checkState(builder.addEvidence(item))))

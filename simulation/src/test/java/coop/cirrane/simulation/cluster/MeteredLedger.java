@@ -8,7 +8,6 @@ import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.UpgradeConsent;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
-import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.InvalidBlockException;
@@ -16,15 +15,13 @@ import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.ledger.PageHistory;
-import coop.cirrane.ledger.SignerBallots;
-import coop.cirrane.ledger.UnrecordedChoices;
 import coop.cirrane.ledger.archive.DamagedBlockException;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.engine.BlockOutcome;
+import coop.cirrane.ledger.offense.RecordComparator;
 import coop.cirrane.ledger.offense.VoteArchive;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 
 /** Charges a processor for the work of {@code ledger}, and reports its commits to the disk. */
 record MeteredLedger(Ledger ledger, SimulatedDisk disk, CostModel costs, Processor processor)
@@ -133,7 +130,11 @@ record MeteredLedger(Ledger ledger, SimulatedDisk disk, CostModel costs, Process
   @Override
   public Optional<Block> findBlock(long height) {
     checkIntact(height);
-    disk.countBlockRead();
+    if (StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
+        .getCallerClass()
+        .equals(RecordComparator.class)) {
+      disk.countBlockRead();
+    }
     return ledger.findBlock(height);
   }
 
@@ -141,61 +142,6 @@ record MeteredLedger(Ledger ledger, SimulatedDisk disk, CostModel costs, Process
     if (disk.isBlockDamaged(height)) {
       throw new DamagedBlockException(height);
     }
-  }
-
-  @Override
-  public boolean hasProposal(Digest proposalId) {
-    return ledger.hasProposal(proposalId);
-  }
-
-  @Override
-  public SignerBallots.Page readBallots(
-      long epochNumber, SignerBallots selection, long fromHeight) {
-    return disk.getHistory() == SimulatedDisk.History.COMPLETE
-        ? ledger.readBallots(epochNumber, selection, fromHeight)
-        : new SignerBallots.Page(List.of(), OptionalLong.empty(), false);
-  }
-
-  @Override
-  public List<Evidence> findChoiceConflicts(long height) {
-    checkIntact(height);
-    return ledger.findChoiceConflicts(height);
-  }
-
-  @Override
-  public List<Evidence> findRecordConflicts(long height, int signerIndex) {
-    checkIntact(height);
-
-    return ledger.findRecordConflicts(height, signerIndex);
-  }
-
-  @Override
-  public OptionalLong findUncheckedHeight(long afterHeight) {
-    return ledger.findUncheckedHeight(afterHeight);
-  }
-
-  @Override
-  public UnrecordedChoices.Comparison compareWithChain(
-      UnrecordedChoices choices, UnrecordedChoices.Rivals rivals) {
-    return switch (disk.getHistory()) {
-      case COMPLETE -> ledger.compareWithChain(choices, rivals);
-      case BACKFILLING -> createEmptyComparison(choices, UnrecordedChoices.Status.AWAITS_BACKFILL);
-      case PRUNED -> createEmptyComparison(choices, UnrecordedChoices.Status.INCOMPLETE);
-    };
-  }
-
-  private static UnrecordedChoices.Comparison createEmptyComparison(
-      UnrecordedChoices choices, UnrecordedChoices.Status recordStatus) {
-    return new UnrecordedChoices.Comparison(
-        List.of(),
-        choices instanceof UnrecordedChoices.OfLateRecord
-            ? recordStatus
-            : UnrecordedChoices.Status.COMPARED);
-  }
-
-  @Override
-  public void markChecked(long height) {
-    ledger.markChecked(height);
   }
 
   @Override

@@ -146,7 +146,7 @@ public final class SimulatedDisk implements SigningJournal {
     blockReadCount++;
   }
 
-  /** Returns how often the replica has asked for a stored block, other than to serve the chain. */
+  /** Returns how many stored blocks the comparisons of held records have read. */
   public long getBlockReadCount() {
     return blockReadCount;
   }
