@@ -2,6 +2,7 @@ package coop.cirrane.core.api;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import coop.cirrane.core.evidence.EpochRecord;
 import coop.cirrane.core.evidence.Evidence;
 import java.util.Arrays;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record EvidencePreview(Evidence evidence, boolean isBlameless) {
   /** Either {@code evidence}, or two records that the node {@code nodeId} has signed. */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Request(
       @Nullable Evidence evidence,
       @Nullable String nodeId,

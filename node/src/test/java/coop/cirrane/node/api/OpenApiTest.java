@@ -168,6 +168,16 @@ class OpenApiTest {
       call(200, target, null);
     }
     call(404, "/v1/epochs/5", null);
+    call(404, "/v1/epochs/0/nullifications/999999", null);
+    call(200, "/v1/evidence/preview", Map.of("evidence", cluster.createEvidence()));
+    call(
+        200,
+        "/v1/evidence/"
+            + Json.MAPPER
+                .readTree(cluster.get(0, "/v1/evidence").body())
+                .at("/entries/0/entry/index")
+            + "/proof?known_epoch=1",
+        null);
     call(200, "/v1/operator/recovery", null);
     call(400, "/v1/operator/recovery", Map.of("tolerated_percent", 10));
     call(

@@ -72,7 +72,10 @@ class QueryParametersTest {
     for (Router.Route route : cluster.getNode(0).getApi().getRouter().getRoutes()) {
       if (route.template().matches("/v1/.*|/metrics")) {
         String path =
-            route.template().replace("{proposal_id}", Digest.ZERO.toHex()).replace("{epoch}", "0");
+            route
+                .template()
+                .replace("{proposal_id}", Digest.ZERO.toHex())
+                .replaceAll("\\{\\w+}", "0");
         assertRefusal(route.method(), path + "?member=south", "unknown parameter \\\"member\\\"");
         assertRefusal(route.method(), path + "?known_epoch=0&known_epoch=0", "more than once");
       }
