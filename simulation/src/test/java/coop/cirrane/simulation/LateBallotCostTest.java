@@ -49,14 +49,23 @@ class LateBallotCostTest extends CastingClusterTest {
     for (int delaySeconds : List.of(20, LOAD_SECONDS)) {
       Map<Counter, Long> lateWork = countWork(delaySeconds, isDecided);
 
-      // The runs differ in their leaders and in the timing of their blocks.
       lateWork.forEach(
           (counter, count) ->
               assertTrue(
-                  count <= promptWork.get(counter) * 5 / 4,
+                  count <= computeLimit(counter, promptWork.get(counter)),
                   "%s after %d s: %s, but prompt: %s"
                       .formatted(counter, delaySeconds, lateWork, promptWork)));
     }
+  }
+
+  /**
+   * Each node reads the rows of a cold page once, whatever its age. The other counts vary with the
+   * leaders and the timing of their blocks.
+   */
+  private static long computeLimit(Counter counter, long promptCount) {
+    return counter == Counter.READ_ROW_BYTES
+        ? promptCount + 4 * PAGE_COUNT * 512
+        : promptCount * 9 / 8;
   }
 
   /** Node 3 votes on one page every 500 ms. */

@@ -168,7 +168,7 @@ class ReplayTest extends ClusterTest {
             .setRegionIndexes(index -> index / 3));
     node = cluster.getNode(0);
     SimulatedNode holder = cluster.getNode(3);
-    rotateLeaderUntil(leader -> !leader.isHonest());
+    rotateLeaderUntil(leader -> leader.getIndex() == 2);
     cluster.getNetwork().partition(List.of(node));
     node.pause();
     assertProposalPasses();

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Maps;
+import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.ballot.Choice;
@@ -253,6 +254,22 @@ class UpgradeTest extends CastingClusterTest {
     }
     cluster.advanceTime(Duration.ofMillis(1));
     assertEquals(checkCount + 1, receiver.getProcess().getSignatureCheckCount());
+
+    upgradeAllNodes();
+    assertProposalPasses();
+  }
+
+  /** Such a stall keeps inputs out of blocks until one is final, and version 1 gets no other. */
+  @ParameterizedTest(name = "rulesVersion={0}")
+  @ValueSource(ints = {1, 2, 3})
+  void upgradesAfterManyWindowsWithoutABlock(int rulesVersion) {
+    createLedger(createOptions(1, 4), rulesVersion);
+    history.addEmptyBlock();
+    cluster.getNodes(0, 1, 2).forEach(SimulatedNode::start);
+    for (int count = 0; count < 20; count++) {
+      advanceSeconds(1);
+      cluster.getLeader().execute(Replica::yieldLeadership);
+    }
 
     upgradeAllNodes();
     assertProposalPasses();

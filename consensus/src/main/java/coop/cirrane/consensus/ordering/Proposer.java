@@ -264,12 +264,13 @@ public final class Proposer {
 
   /**
    * Under rules versions 1 to 3, a block is the upgrade or has no input. The latter would take
-   * version 1 to version 2, without the consent.
+   * version 1 to version 2, without the consent. So the upgrade, which is small, must also end a
+   * long stall.
    */
   private void proposeBeforeUpgrade(
       LedgerState parent, long view, long timestampMs, boolean isRequired) {
     Ledger ledger = context.replica.ledger();
-    Optional<UpgradeConsent> consent = consents.findConsent().filter(_ -> allowsInputs(parent));
+    Optional<UpgradeConsent> consent = consents.findConsent();
     if (consent.isPresent() || (isRequired && !context.epoch.isVersion1())) {
       ExecutedBlock executed =
           consent.isPresent()

@@ -20,6 +20,7 @@ import coop.cirrane.consensus.signing.SigningRequest;
 import coop.cirrane.consensus.sync.BlockBudget;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
@@ -139,7 +140,9 @@ public final class Voter {
           && !pending.isInvalid()
           && VotingRules.isOpenForNotarize(pending.view(), certificates, votes)
           && hasPlausibleTime(pending.header())
-          && (pending.header().hasEmptyBody() || allowsInputs(pending.header()))) {
+          && (pending.header().hasEmptyBody()
+              || allowsInputs(pending.header())
+              || pending.block().hasPart(BodyPart.Upgrade.class))) {
         storeAndVerify(pending);
         if (VotingRules.mayNotarize(pending, tree, certificates, votes)) {
           signVote(

@@ -65,10 +65,12 @@ final class BlockForger {
     Block block = blocks.get(blockHash);
     if (block == null
         || block.header().isTail()
+        || block.header().epoch() != ledger.getFinalizedState().epoch().number()
         || block.header().height() <= ledger.getFinalizedState().height()) {
       return Optional.empty();
     }
     return findState(ledger, block.header().parentHash())
+        .filter(parent -> parent.epoch().number() == block.header().epoch())
         .flatMap(
             parent -> {
               try {
