@@ -14,7 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.SequencedSet;
 
 /**
  * The one owner of this node's choices. A choice stays until the final tally has a ballot on its
@@ -28,7 +28,8 @@ final class OwnChoices {
   private final Map<Long, PageChoices> finalPagesByFirstNumber = new HashMap<>();
 
   /** The pages with unsigned choices, oldest entry first, by the bucket that their record needs. */
-  private final Map<TokenBucket, Set<PageChoices>> queues = new EnumMap<>(TokenBucket.class);
+  private final Map<TokenBucket, SequencedSet<PageChoices>> queues =
+      new EnumMap<>(TokenBucket.class);
 
   private long byteCount;
 
@@ -65,7 +66,7 @@ final class OwnChoices {
         });
   }
 
-  Set<PageChoices> getQueue(TokenBucket bucket) {
+  SequencedSet<PageChoices> getQueue(TokenBucket bucket) {
     return requireNonNull(queues.get(bucket));
   }
 

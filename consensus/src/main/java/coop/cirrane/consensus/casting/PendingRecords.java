@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import coop.cirrane.consensus.host.LeaderTargets;
 import coop.cirrane.consensus.protocol.SubmittedRecord;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.ledger.engine.EngineState;
@@ -31,9 +32,19 @@ final class PendingRecords {
   /** Older records give way to waiting choices, and theirs are merged into later records. */
   private static final long MAX_BLOCKING_AGE_MS = 10_000;
 
+  /** Which window of {@link RecordSigner} a record fills until a block holds it. */
+  enum Window {
+    /** Other nodes probably sign the same record, and all of them cost one aggregate. */
+    NONE,
+    /** The record has the choices that the policy gave when it saw an opening. */
+    IMMEDIATE,
+    DEFERRED
+  }
+
   /** One record. It counts toward the limit of its bucket while the signer has it. */
   static final class PendingRecord {
     final TokenBucket bucket;
+    final Window window;
     final RangeChoices choices;
     final List<PageChoices> pages;
     private @Nullable SubmittedRecord signed;
@@ -44,10 +55,25 @@ final class PendingRecords {
     /** The last window whose leader got the record when it was signed. */
     private long firstWindow;
 
-    PendingRecord(TokenBucket bucket, RangeChoices choices, List<PageChoices> pages) {
+    /** The block whose state {@link #isUnrecorded} describes. */
+    private Digest checkedHash = Digest.ZERO;
+
+    private boolean isUnrecorded = true;
+
+    PendingRecord(
+        TokenBucket bucket, Window window, RangeChoices choices, List<PageChoices> pages) {
       this.bucket = bucket;
+      this.window = window;
       this.choices = choices;
       this.pages = pages;
+    }
+
+    private boolean isUnrecordedIn(EngineState tip) {
+      if (signed != null && !checkedHash.equals(tip.blockHash())) {
+        checkedHash = tip.blockHash();
+        isUnrecorded = tip.checkRecord(signed.record(), 0).isEmpty();
+      }
+      return isUnrecorded;
     }
 
     private boolean isSettled() {
@@ -76,6 +102,16 @@ final class PendingRecords {
     }
     return byteCount
         < SubmittedRecord.MAX_BYTES_PER_SIGNER / (bucket == TokenBucket.PROMPT ? 3 : 12);
+  }
+
+  /** Returns whether fewer than {@code size} records of the window await a child of {@code tip}. */
+  boolean isWindowOpen(TokenBucket bucket, Window window, int size, EngineState tip) {
+    List<PendingRecord> members =
+        records.stream()
+            .filter(record -> record.bucket == bucket && record.window == window)
+            .toList();
+    return members.size() < size
+        || members.stream().filter(record -> record.isUnrecordedIn(tip)).count() < size;
   }
 
   void addRecord(PendingRecord record) {

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import coop.cirrane.consensus.ballotsigning.BallotRequest;
 import coop.cirrane.consensus.ballotsigning.BallotResult;
 import coop.cirrane.consensus.casting.PendingRecords.PendingRecord;
+import coop.cirrane.consensus.casting.PendingRecords.Window;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
@@ -23,6 +24,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -31,6 +33,8 @@ import java.util.stream.IntStream;
 /**
  * Turns queued choices into signed records, within the voter's tokens. While it has tokens to
  * spare, each page gets its own record, which other nodes sign too. Else one record takes many.
+ * Only a window of records awaits a block, so while the ledger is late, choices accumulate here and
+ * then share a record. See journal/late-records-cost-less.md.
  */
 final class RecordSigner {
   /** Keeps a record within 8 KiB, and within 16 KiB of a leader's memory. */
@@ -51,6 +55,18 @@ final class RecordSigner {
   /** What a refusal costs, so that a signer that keeps refusing is asked about 4 times a second. */
   private static final int REFUSAL_TOKEN_COUNT = 24;
 
+  /** The unrecorded records that all nodes share by weight, beyond one each. */
+  private static final int SHARED_WINDOW_SIZE = 512;
+
+  /** The further records on new pages that the blocks in flight need. */
+  private static final int PIPELINE_WINDOW_SIZE = 4;
+
+  /** Late records with this many ballots show a high rate, at which none is aggregated. */
+  private static final int MIN_PACED_LATE_BALLOT_COUNT = 64;
+
+  /** Makes all nodes together sign 500 such records a second. */
+  private static final int LATE_PAUSE_MS_PER_NODE = 2;
+
   private final OwnChoices choices;
   private final PendingRecords records;
   private final OwnFence fence;
@@ -59,6 +75,7 @@ final class RecordSigner {
   /** By bucket, the time at which all of this node's records so far have earned their tokens. */
   private final long[] earnedMs = new long[TokenBucket.values().length];
 
+  private long latePauseEndMs = ReplicaContext.NEVER_MS;
   private long wakeUpMs = ReplicaContext.NEVER_MS;
 
   RecordSigner(
@@ -72,27 +89,54 @@ final class RecordSigner {
 
   /** Requires that {@code tip} holds this process's fence, and that the signer has its headers. */
   void signDueRecords(CastingEpoch epoch, EngineState tip) {
-    EpochContext context = epoch.context();
     for (TokenBucket bucket : TokenBucket.values()) {
-      Set<PageChoices> queue = choices.getQueue(bucket);
-      while (!queue.isEmpty() && records.hasCapacity(bucket)) {
-        long intervalMs = getIntervalMs(context, bucket);
-        long debtMs = Math.max(0, earnedMs[bucket.ordinal()] - context.getNowMs());
-        long waitMs =
-            debtMs
-                - (bucket == TokenBucket.PROMPT
-                    ? (BURST_COUNT - 1) * intervalMs
-                    : BACKGROUND_BURST_MS);
-        if (waitMs > 0) {
-          scheduleWakeUp(context, waitMs);
-          break;
-        }
-        boolean isSinglePage = debtMs / intervalMs + queue.size() <= BURST_COUNT / 2;
-        if (!signRecord(epoch, tip, bucket, isSinglePage ? 1 : Integer.MAX_VALUE)) {
-          break;
-        }
+      if (!choices.getQueue(bucket).isEmpty()
+          && (bucket != TokenBucket.LATE || epoch.context().getNowMs() >= latePauseEndMs)) {
+        signQueue(epoch, tip, bucket);
       }
     }
+  }
+
+  /** An open window admits the whole queue, so that a backlog does not wait for each record. */
+  private void signQueue(CastingEpoch epoch, EngineState tip, TokenBucket bucket) {
+    EpochContext context = epoch.context();
+    SequencedSet<PageChoices> queue = choices.getQueue(bucket);
+    int windowSize = getWindowSize(context);
+    boolean allowsDeferred = records.isWindowOpen(bucket, Window.DEFERRED, windowSize, tip);
+    while (!queue.isEmpty()
+        && (allowsDeferred || !queue.getLast().isFinal)
+        && records.hasCapacity(bucket)) {
+      long intervalMs = getIntervalMs(context, bucket);
+      long debtMs = Math.max(0, earnedMs[bucket.ordinal()] - context.getNowMs());
+      long waitMs =
+          debtMs
+              - (bucket == TokenBucket.PROMPT
+                  ? (BURST_COUNT - 1) * intervalMs
+                  : BACKGROUND_BURST_MS);
+      if (waitMs > 0) {
+        scheduleWakeUp(context, waitMs);
+        return;
+      }
+      boolean allowsImmediate =
+          records.isWindowOpen(bucket, Window.IMMEDIATE, windowSize + PIPELINE_WINDOW_SIZE, tip);
+      if (!allowsDeferred) {
+        if (!allowsImmediate) {
+          return;
+        }
+        queue.addFirst(queue.getLast());
+      }
+      boolean isSinglePage =
+          !allowsDeferred
+              || (allowsImmediate && debtMs / intervalMs + queue.size() <= BURST_COUNT / 2);
+      if (!signRecord(epoch, tip, bucket, isSinglePage)) {
+        return;
+      }
+    }
+  }
+
+  private static int getWindowSize(EpochContext context) {
+    long weight = context.getWeight(context.selfIndex);
+    return 1 + (int) (SHARED_WINDOW_SIZE * weight / context.epoch.snapshot().totalWeight());
   }
 
   /** A fifth of the prompt tokens stays unused, since blocks record at uneven times. */
@@ -116,7 +160,7 @@ final class RecordSigner {
 
   /** Returns false if no queued page of {@code tip} has an unsigned choice. */
   private boolean signRecord(
-      CastingEpoch epoch, EngineState tip, TokenBucket bucket, int maxPageCount) {
+      CastingEpoch epoch, EngineState tip, TokenBucket bucket, boolean isSinglePage) {
     EpochContext context = epoch.context();
     Set<PageChoices> queue = choices.getQueue(bucket);
     List<PageChoices> pages = new ArrayList<>();
@@ -124,7 +168,7 @@ final class RecordSigner {
     long load = 0;
     long coldLoad = 0;
     int wordCount = 0;
-    while (!queue.isEmpty() && pages.size() < maxPageCount) {
+    while (!queue.isEmpty() && (pages.isEmpty() || !isSinglePage)) {
       PageChoices page = queue.iterator().next();
       PageView view = page.findView(tip).orElse(null);
       int pageLoad = view == null ? 0 : view.layout().getLoad(context.getNodeCount());
@@ -155,7 +199,20 @@ final class RecordSigner {
       takeTokens(context, TokenBucket.PROMPT, 1); // As the ledger does.
     }
     pages.sort(Comparator.comparingLong(page -> page.firstNumber));
-    requestSignature(epoch, new PendingRecord(bucket, collectUnsignedChoices(pages), pages));
+    RangeChoices unsigned = collectUnsignedChoices(pages);
+    if (bucket == TokenBucket.LATE
+        && queue.isEmpty()
+        && unsigned.countBallots() >= MIN_PACED_LATE_BALLOT_COUNT) {
+      latePauseEndMs = context.getNowMs() + (long) LATE_PAUSE_MS_PER_NODE * context.getNodeCount();
+    }
+    Window window = isSinglePage && !pages.getFirst().isFinal ? Window.IMMEDIATE : Window.DEFERRED;
+    requestSignature(
+        epoch,
+        new PendingRecord(
+            bucket,
+            isAggregateLikely(context, unsigned, pages) ? Window.NONE : window,
+            unsigned,
+            pages));
     return true;
   }
 
@@ -193,17 +250,17 @@ final class RecordSigner {
         .forEach(fence.chain::provePage);
     fence.requestUnderFence(
         new BallotRequest.SignRecord(
-            lastPage.getAnchor(voter), record.choices, isAggregateLikely(epoch.context(), record)),
+            lastPage.getAnchor(voter), record.choices, record.window == Window.NONE),
         result -> onResult(record, result));
   }
 
   /** A BLS signature costs several Ed25519 ones, and helps only if many nodes sign its message. */
-  private static boolean isAggregateLikely(EpochContext context, PendingRecord record) {
-    RangeChoices signed = record.choices;
+  private static boolean isAggregateLikely(
+      EpochContext context, RangeChoices signed, List<PageChoices> pages) {
     return context.getNodeCount() >= context.replica.config().minBallotGroupSize()
-        && record.pages.size() == 1
+        && pages.size() == 1
         && (signed.countBallots() <= MAX_AGGREGATED_BALLOT_COUNT
-            || (signed.countBallots() == record.pages.getFirst().opening.batchSize()
+            || (signed.countBallots() == pages.getFirst().opening.batchSize()
                 && IntStream.range(0, signed.wordCount())
                     .allMatch(index -> (signed.getWord(index) & ~ChoiceWords.ALL_MARKS) == 0)));
   }

@@ -14,7 +14,10 @@ final class VoteRoutes {
   private static final int FIRST_BACKUP_COUNT = 4;
   private static final int SUBSTITUTE_COUNT = 2;
   private static final int MAX_BACKUP_COUNT = 16;
-  private static final int BROADCAST_ATTEMPT = 3;
+  private static final int FIRST_SWEEP_ATTEMPT = 3;
+
+  /** Later attempts reach all nodes in turns of this many, so a stall floods no large cluster. */
+  private static final int SWEEP_NODE_COUNT = 64;
 
   private final EpochContext context;
   private final Schedule schedule;
@@ -30,7 +33,7 @@ final class VoteRoutes {
   IntStream streamVoteRecipients(Statement statement, int attempt) {
     long window = statement.window();
     boolean isNullify = statement.kind() == VoteKind.NULLIFY;
-    if (attempt >= BROADCAST_ATTEMPT || (isNullify && context.isLeader(window))) {
+    if (isNullify && context.isLeader(window)) {
       return schedule.streamNodesByWeight();
     }
     IntStream.Builder recipients = IntStream.builder();
@@ -51,6 +54,15 @@ final class VoteRoutes {
     if (attempt > 0) {
       schedule
           .streamBackupCollectors(statement, attempt == 1 ? FIRST_BACKUP_COUNT : MAX_BACKUP_COUNT)
+          .forEach(recipients);
+    }
+    if (attempt >= FIRST_SWEEP_ATTEMPT) {
+      int turn =
+          (attempt - FIRST_SWEEP_ATTEMPT) % Math.ceilDiv(context.getNodeCount(), SWEEP_NODE_COUNT);
+      schedule
+          .streamNodesByWeight()
+          .skip((long) turn * SWEEP_NODE_COUNT)
+          .limit(SWEEP_NODE_COUNT)
           .forEach(recipients);
     }
     return recipients.build();

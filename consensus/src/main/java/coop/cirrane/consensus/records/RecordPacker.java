@@ -18,7 +18,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 
-/** Moves a pool's records into one block, within limits that keep the block quick to spread. */
+/**
+ * Moves a pool's records into one block, within limits that keep the block quick to spread. It also
+ * measures its own time, which followers spend again, so a backlog takes several blocks and steps.
+ */
 public final class RecordPacker {
   private static final int MAX_AGGREGATE_COUNT = 16;
 
@@ -30,6 +33,17 @@ public final class RecordPacker {
   /** A signer's records can all add the same ballot, and each would cost a verification. */
   private static final int MAX_SINGLES_PER_SIGNER = 8;
 
+  /** Between steps of this length, the leader sends its heartbeats and reads its messages. */
+  private static final long MAX_MS_PER_STEP = 20;
+
+  /**
+   * A follower at half the speed takes less than a third of the least timeout for these records.
+   */
+  private static final long MAX_MS_PER_BLOCK = 60;
+
+  /** What each bucket gets of a block whatever the time, so that none starves. */
+  private static final int RESERVED_RECORD_COUNT = 16;
+
   /** The share of an anchor, and an Ed25519 attestation. */
   private static final int FIXED_RECORD_BYTES = 112;
 
@@ -37,6 +51,7 @@ public final class RecordPacker {
   private static final class Capacity {
     int recordCount;
     int byteCount;
+    int selectedCount;
 
     Capacity(int recordCount, int byteCount) {
       this.recordCount = recordCount;
@@ -61,6 +76,8 @@ public final class RecordPacker {
   private final BitSet redundantSigners = new BitSet();
 
   private final List<PooledRecord> takenRecords = new ArrayList<>();
+
+  private long spentMs;
 
   RecordPacker(
       EpochContext context,
@@ -148,18 +165,26 @@ public final class RecordPacker {
   }
 
   private void takeSingles(List<PooledRecord> records) {
+    long startMs = context.getNowMs();
+    long endMs = startMs + Math.min(MAX_MS_PER_STEP, MAX_MS_PER_BLOCK - spentMs);
+    boolean hasTime = startMs < endMs;
     List<PooledRecord> chunk = new ArrayList<>();
     for (PooledRecord pooled : pool.sortByPriority(records)) {
       List<?> signerBucket = List.of(pooled.signerIndex, pooled.bucket.ordinal());
-      if (isOfferable(pooled) && offeredSigners.count(signerBucket) < MAX_SINGLES_PER_SIGNER) {
+      if ((hasTime || getCapacity(pooled).selectedCount < RESERVED_RECORD_COUNT)
+          && isOfferable(pooled)
+          && offeredSigners.count(signerBucket) < MAX_SINGLES_PER_SIGNER) {
         offeredSigners.add(signerBucket);
+        getCapacity(pooled).selectedCount++;
         chunk.add(pooled);
       }
       if (chunk.size() == ReceivedRecord.VERIFICATION_CHUNK_SIZE) {
         offerSingles(chunk);
+        hasTime &= context.getNowMs() < endMs;
       }
     }
     offerSingles(chunk);
+    spentMs += context.getNowMs() - startMs;
     removeCopies();
     // Their other records may be redundant too, and an assessment costs less than a verification.
     pool.listRecords(pooled -> redundantSigners.get(pooled.signerIndex))

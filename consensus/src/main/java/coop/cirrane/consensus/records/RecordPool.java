@@ -34,6 +34,9 @@ public final class RecordPool {
   /** The estimated time in which the assessments of one step read cold pages. */
   private static final long MAX_READ_US_PER_STEP = 10_000;
 
+  /** The measured time after which a step assesses no further record. */
+  private static final long MAX_ASSESSMENT_MS_PER_STEP = 10;
+
   private final EpochContext context;
   final RecordTable table;
   final ColdReadQuota quota;
@@ -93,6 +96,7 @@ public final class RecordPool {
   public void assessRecords(EngineState parent) {
     long timestampMs = context.replica.getBlockTimeMs(parent);
     long readUs = 0;
+    long endMs = context.getNowMs() + MAX_ASSESSMENT_MS_PER_STEP;
     for (PooledRecord pooled : sortByPriority(listRecords(each -> isAssessable(each, parent)))) {
       RangeRecord record = pooled.getRecord();
       if (isWithinQuota(pooled, parent)
@@ -104,6 +108,9 @@ public final class RecordPool {
           pooled.setUseful(context, assessment, timestampMs);
         } else {
           dropUselessRecord(pooled);
+        }
+        if (context.getNowMs() >= endMs) {
+          return;
         }
       }
     }

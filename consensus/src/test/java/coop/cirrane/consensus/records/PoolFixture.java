@@ -43,6 +43,9 @@ final class PoolFixture {
   int blsCheckCount;
   int offerCount;
 
+  /** What each verification of a record adds to the monotonic clock. */
+  int verificationUs;
+
   PoolFixture(int nodeCount) {
     this(IntStream.generate(() -> 1).limit(nodeCount).toArray());
   }
@@ -54,7 +57,14 @@ final class PoolFixture {
   PoolFixture(TestNetwork network) {
     chain = EngineChain.createFenced(network);
     NodeInfo self = chain.getSnapshot().getNode(0);
-    Host host = Reflection.newProxy(Host.class, (_, _, _) -> chain.getTimeMs());
+    Host host =
+        Reflection.newProxy(
+            Host.class,
+            (_, method, _) ->
+                chain.getTimeMs()
+                    + (method.getName().equals("getMonotonicTimeMs")
+                        ? (long) ed25519CheckCount * verificationUs / 1_000
+                        : 0));
     SignatureScheme scheme =
         Reflection.newProxy(
             SignatureScheme.class,

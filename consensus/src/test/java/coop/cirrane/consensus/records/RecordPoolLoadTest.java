@@ -83,6 +83,36 @@ class RecordPoolLoadTest {
     assertEquals(Choice.YES, fixture.getRecordedChoice(number + 3, 199));
   }
 
+  /** A list of 128 verifications takes 12.8 ms. */
+  @Test
+  void aSlowLeaderSpreadsABacklogOverStepsAndBlocksAndStarvesNoLateRecord() {
+    PoolFixture fixture = new PoolFixture(300);
+    long decidedNumber = fixture.openProposal();
+    fixture.chain.vote(decidedNumber, "y", IntStream.range(1, 300).toArray());
+    long number = fixture.openProposals(4, 600_000);
+    fixture.verificationUs = 100;
+    fixture.send(0, fixture.signSingle(decidedNumber, "y", 0));
+    for (int nodeIndex = 0; nodeIndex < 300; nodeIndex++) {
+      for (int offset = 0; offset < 4; offset++) {
+        fixture.send(nodeIndex, fixture.signSingle(number + offset, "y", nodeIndex));
+      }
+    }
+
+    List<Integer> offerCounts = new ArrayList<>();
+    fixture.chain.commitBlock(
+        executor -> {
+          RecordPacker packer = fixture.createPacker(executor);
+          for (int step = 0; step < 4; step++) {
+            packer.takeSingles();
+            offerCounts.add(fixture.offerCount);
+          }
+        });
+
+    assertEquals(List.of(257, 513, 641, 641), offerCounts);
+    assertEquals(Choice.YES, fixture.getRecordedChoice(decidedNumber, 0));
+    assertEquals(1_201 - 641, fixture.commitDueBlocks().size());
+  }
+
   @Test
   void aSignerWithoutTokensIsVerifiedOnceAndDelaysNoOther() {
     int[] weights = IntStream.range(0, 600).map(index -> index == 1 ? 1 : 100).toArray();

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Lists;
 import com.google.common.math.Quantiles;
 import coop.cirrane.consensus.host.ReplicaConfig;
+import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.ProposalType;
@@ -144,6 +145,8 @@ final class LatencyCommand implements Callable<Integer> {
     PAUSE_HEAVIEST,
     /** Gives the three heaviest nodes 40% of their core. */
     SLOW_HEAVIEST,
+    /** Gives every third node half of its core, and pauses the three heaviest after a half. */
+    SLOW_THIRD,
     /** Delays what the heaviest node sends by 500 ms. */
     DELAY_HEAVIEST,
     /** One more member submits four times the rate. Its proposals are not reported. */
@@ -165,6 +168,7 @@ final class LatencyCommand implements Callable<Integer> {
   private long loadStartUs;
   private long lastCommitUs;
   private long maxCommitGapUs;
+  private long recordCount;
 
   @Override
   public Integer call() throws IOException {
@@ -175,6 +179,7 @@ final class LatencyCommand implements Callable<Integer> {
       stalledNodes.clear();
       refusedCount = 0;
       lastCommitUs = 0;
+      recordCount = 0;
     }
     latenciesMsByType.forEach(
         (type, latenciesMs) -> printDistribution("latency_ms " + type, latenciesMs));
@@ -219,6 +224,7 @@ final class LatencyCommand implements Callable<Integer> {
         Locale.ROOT,
         "blocks_per_second %.1f%n",
         (cluster.getActiveNodes().getFirst().getHeadHeight() - initialHeight) * 1e3 / durationMs);
+    System.out.printf("records_per_second %d%n", recordCount * 1_000 / durationMs);
     System.out.printf("max_commit_gap_ms %d%n", maxCommitGapUs / 1_000);
     if (delayedVotes != null) {
       storageReport.stopCounting();
@@ -308,6 +314,13 @@ final class LatencyCommand implements Callable<Integer> {
           events.schedule(START_DELAY_MS, () -> stallFollowers(cluster, new Random(seed)));
       case THROTTLE_HEAVIEST -> heaviest.forEach(node -> Slowdowns.throttle(cluster, node, 60));
       case SLOW_HEAVIEST -> heaviest.forEach(node -> Slowdowns.setCpuPercent(node, 40));
+      case SLOW_THIRD -> {
+        cluster.getNodes().stream()
+            .filter(node -> node.getIndex() % 3 == 0)
+            .forEach(node -> Slowdowns.setCpuPercent(node, 50));
+        events.schedule(
+            START_DELAY_MS + durationMs / 2, () -> heaviest.forEach(SimulatedNode::pause));
+      }
       case DELAY_HEAVIEST -> cluster.getNetwork().setSendDelayMs(heaviest.getFirst(), 500);
       case NONE, FLOOD -> {}
     }
@@ -337,6 +350,7 @@ final class LatencyCommand implements Callable<Integer> {
   private List<SimulatedNode> listEntryNodes(SimulatedCluster cluster) {
     List<SimulatedNode> nodes = new ArrayList<>(cluster.getHonestNodes());
     if (fault == Fault.PAUSE_HEAVIEST
+        || fault == Fault.SLOW_THIRD
         || fault == Fault.THROTTLE_HEAVIEST
         || fault == Fault.SLOW_HEAVIEST
         || fault == Fault.DELAY_HEAVIEST) {
@@ -454,6 +468,11 @@ final class LatencyCommand implements Callable<Integer> {
     for (Entry entry : block.entries()) {
       if (entry.content() instanceof Entry.Decision decision) {
         decidedIds.add(decision.proposalId());
+      }
+    }
+    if (node.equals(cluster.getNodes().getLast()) && block.block().hasParts()) {
+      for (BodyPart part : block.block().getParts()) {
+        recordCount += part instanceof BodyPart.Records ? part.inputs().size() : 0;
       }
     }
     if (hasHead && node.equals(cluster.getNodes().getLast())) {
