@@ -25,3 +25,7 @@ Of 400 proposals, 102 expired before the fix and none after it. The last ones pa
 
 **Still open.** Execution now sets the limit: about 100,000 changes a second in that run, and at most 12,288 per block. The quotas admit more with one deadline
 (`AtomicBacklogTest.knownIssueAMillionChangesExpireDespiteTheMargin`). A fix needs a rule that lets recorded ballots decide after the deadline, which changes block validity and receipts.
+
+## Under rules version 4
+
+A block records ballots whatever it can decide, and the turn may follow the deadline. `AtomicBacklogTest.aMillionChangesPassWithinTheMargin` passes, and failed with a planted expiry that precedes the count.

@@ -28,3 +28,8 @@ In the simulator, 375 of 7,000 proposals that were submitted 60 ms apart still e
 still let 3,495 expire, and was reverted. By arithmetic, no pace suffices: a block records ballots on 512 batches, so the 81,920 that the quotas allow need 160 full blocks,
 and a signer's tokens allow fewer in a large cluster. A fix needs ballots that outlast a boundary, which changes signed bytes.
 (`CarriedBacklogTest` has 8,000). A faster walk would only move that bound, and was not tried. A fix needs ballots that outlast a boundary, which changes signed bytes.
+
+## Under rules version 4
+
+A boundary voids no ballot, so nothing is signed again. All of 20,000 pages pass in `CastingBacklogTest.twentyThousandPagesPassAfterABoundary`,
+which failed with a planted boundary that empties the tallies.

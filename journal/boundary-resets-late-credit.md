@@ -10,3 +10,7 @@ By reading, a leader's restart does the same, and so do over 256 records after a
 **Still open.** No fix has been tried. A record could be free if the chain lacks one of its choices. The outcomes are unaffected, and one command for all IDs needs one record.
 
 **Test.** `LateCreditTest`, with a control.
+
+## Under rules version 4
+
+No credit exists: a record is valid if it adds a ballot. `CastingTest.separateLateVotesAreRecordedAfterABoundary` records all 24, and failed with one late record a minute.

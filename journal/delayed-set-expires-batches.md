@@ -7,3 +7,7 @@
 **Still open.** No fix has been tried.
 
 **Test.** `LargeDecisionsTest.knownIssueADelayedSetExpiresManyBatchesInOneBlock`.
+
+## Under rules version 4
+
+An expiry reads no proposal, so one block expires all 150 of the test. `LargeDecisionsTest.aDelayedRecordMakesNoExpiryReadAProposal` counts the bytes read: 0, and 52 MB with a planted read.

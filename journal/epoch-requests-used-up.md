@@ -16,3 +16,8 @@ whoever takes the next turn serves all that wait. The two new state rows exist o
 **Limit.** A node that loses its journal again within the year, while the bucket is empty again, still waits up to a day. The ledger cannot tell it from a faulty node that only
 claims the loss, so any bound on boundaries refuses some honest request.
 `WipedVoterTest.knownIssueANodeThatIsWipedAgainWaitsForTheSharedEpochRequests` shows it.
+
+## Under rules version 4
+
+A wiped node needs a fence and no epoch, and each voter has its own fence tokens. In `WipedVoterTest.aNodeVotesWithinSecondsOfEachWipeWhileAFaultyNodeFloodsFences`,
+its vote decides within 5 s of each of six wipes. The test failed with two saved fences and one more per 5 minutes.

@@ -14,3 +14,8 @@ that it does not. No honest node therefore expects a block that an honest leader
 
 **Open.** A faulty node can spend the same credit on real proposals (`knownIssueRepeatedLateRecordsMakeAnIdleClusterWrite`), or at a leader that has pruned blocks.
 Refusing repeats was not built. An honest node can repeat a record after a crash, and signs no other until a block holds it, so its next late `no` could be lost.
+
+## Under rules version 4
+
+A repeated record adds no ballot, and is invalid. `CastingTest.aRepeatedLateRecordMakesAnIdleClusterWriteNothing` failed with a ledger that takes it as a gain.
+A faulty node can still escalate its withheld ballots one by one: 100 of them, 100 ms apart, caused 93 blocks. Each is a ballot that the chain must record, and the deadlines end it.

@@ -14,3 +14,8 @@ A rule's yes that misses its batch gets no late record, and a node drops a late 
 `LateYesLimitTest` shows the dropped choices.
 
 **Result.** One faulty leader no longer omits a yes. A first draft called the first two impossible to fix, which an independent model-run review refuted.
+
+## Under rules version 4
+
+A late choice is two bits, and stays until the tally has it. `CastingTest.aBurstOfLateChoicesLosesNone` records 2,100 yes and 70,000 no, and failed with a queue that drops.
+A node that has missed a page visits it also after its outcome: `aYesThatMissesItsOutcomeByAMinuteIsRecorded`, which failed without that scan.

@@ -52,3 +52,7 @@ A model-run review by another author read the arguments, and ran only the first 
 | An offense entry within 10 s | Faulty leaders are not the only exception: the README lists double votes that get no entry. |
 
 The rows that say "was not built" describe missing work, and no impossibility.
+
+## Under rules version 4
+
+A recorded vote counts while its node is down after a boundary: `CastingTest.aBallotCountsAfterABoundaryWhileItsNodeIsDown`, which failed with a planted boundary that empties the tallies.

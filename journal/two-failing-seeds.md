@@ -23,3 +23,8 @@ No chain can record a ballot on a proposal that it never opened. The first guess
 `LOST_BALLOT` now requires that the chain has opened the proposal when the time is up. `PROPOSAL_DELAY` still covers a client's proposal that no block opens.
 
 **Tests.** `RandomScenarioTest` runs both seeds, and each failed without its change.
+
+## Under rules version 4
+
+The seeds draw other runs now, so scripts replace them. `LeaderChangeTest.aLeaderGetsTheCertificateThatStartsItsWindowFromWaitingNodes` failed without its fix.
+`CastingTest.aChoiceOnAnAbandonedBlockIsRecordedOnceItsProposalOpens` failed with a collector that asks about each proposal only once.
