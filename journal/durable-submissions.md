@@ -33,3 +33,19 @@ three runs were slower, and these runs cannot rule out a few milliseconds. The s
 
 **Limits.** One disk holds the copy. A node outside the snapshot keeps its submissions and cannot forward them. A proposal that is submitted again after a restart can pass
 before its stored withdrawal reaches a block.
+
+## A withdrawal while the holder is stopped
+
+`withdraw` answered `not_open` with exit code 1 while a stopped node held the received proposal. A member could take that for "nothing can happen", and the proposal then opened and passed.
+
+| Option | Verdict |
+| --- | --- |
+| Record a withdrawal of an unknown ID in the chain | Not built. It needs a rule change, and state for 30 days per ID that anyone may invent. |
+| Store it on the node that was asked | Not built. A mistyped ID would get `202`, and the proposal can still pass before the withdrawal reaches a block. |
+| **Repeat it until the timeout, and then report an unknown result** | Chosen. No node can know what a stopped one holds, so that is the only true answer. |
+
+A refusal is final only if a tally showed the proposal before it, so another member's key still fails at once. The API's `not_open` was already documented as conditional.
+
+**Test.** `ReceiptCommandsTest.withdrawWaitsForAProposalThatAStoppedNodeHolds` got exit code 1 without the change.
+
+**Cost.** A mistyped ID takes the timeout, and exits with 3.

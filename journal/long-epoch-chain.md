@@ -8,9 +8,24 @@ JSON tokens, and the count never falls.
 **Fix.** A node abridges a long list for a client that accepts it, and the client fetches and verifies the rest in pages. A file's transitions are decoded one
 at a time, and each has the token limit to itself.
 
-**Still open.** The format limits a file to 256 MiB. By arithmetic, that takes over a million changes of weights or member keys, and about 200,000 of
-whole nodes. The [receipts of rules version 4](range-receipts.md) start at a trusted head, but the commands still write those of version 3 with all transitions. The proposal stream has [its own fix](stream-transitions.md).
+**Limit.** The format limits a file to 256 MiB. By arithmetic, that takes over a million changes of weights or member keys, and about 200,000 of
+whole nodes. The proposal stream has [its own fix](stream-transitions.md).
 
 **Tests.** `LongEpochChainTest`, and `VerifyCommandTest.verifyReadsTransitionsBeyondTheTokenLimit`.
 
 **Cost.** A client verifies an abridged chain twice, and a node reads the rest of the chain for each page. Not measured.
+
+## Under rules version 4
+
+A receipt now uses the last head of its entry's epoch, so it keeps its size. With `known_epoch`, or the commands' `--trusted-head`, it starts at that epoch and
+[holds the older snapshots](range-receipts.md#size-and-the-ledgers-age) that it needs, so its size does not depend on the ledger's age. A stream sends each transition once per connection.
+
+| Option | Verdict |
+| --- | --- |
+| Start every receipt at its own epoch, and keep the chain in a second file | Not chosen. An outsider could no longer verify one file against the genesis. `verify --transitions` takes such a pair. |
+| Raise the verifiers' limits | Not chosen. A million transitions take about an hour to verify, at 3 ms each. |
+
+**Test.** `ReceiptCommandsTest.aReceiptDoesNotGrowWithLaterEpochsAndCanStartAtATrustedHead`, which failed with the latest head as the default.
+It has six epochs; no test builds a million.
+
+**Still open.** A receipt of rules versions 1 to 3 from before the trusted epoch holds all transitions up to that epoch, since no header log covers its snapshot.

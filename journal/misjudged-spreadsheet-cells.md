@@ -37,3 +37,19 @@ Of 47 cells, 13 that `12e01976` refused were signed, among them `N/A`, `NaN`, `E
 
 Refusing all bare text in those two cases would refuse the documented `summer`. So `NumberSubstitutes` keeps the placeholders, and the JDK's currency codes and month names, beside the rules on types.
 The list of booleans stays deleted. Nine cases of `ProposalFileTest.refusesANumberWithAUnitAsTheOnlyValue` failed without it.
+
+## Title case, and the names of currencies
+
+`Wahr`, `None` and `Euro 0.15` were still signed as text, in `sign` and for a new key.
+
+| Option | Result |
+| --- | --- |
+| More words | Never complete |
+| Bare text only for a key that holds text | It refuses the documented `summer` in `sign` and for a new key |
+| **Two more forms** | Chosen: a word of four or more letters in title case, and one word before a number if the word has a capital or the number has decimals |
+
+**Test.** Eight new cases of `ProposalFileTest.refusesANumberWithAUnitAsTheOnlyValue` failed without the change.
+
+**Cost.** `North` and `Tier 2` need JSON quotes.
+
+**Limit.** `wahr` and `forint 15` have the form of `summer` and `tier 10`. They stay text unless a row of their type, or the key's value, shows otherwise.

@@ -8,7 +8,7 @@ about 450 records with up to 100 anchors, and each record holds 150 other ballot
 
 All figures are from `RangeReceiptBenchmark`: 600 nodes, 150 proposals per block, 20 blocks a second, paths of trees with 660 million entries and 190 million
 headers, seed 1. They are per receipt, in CPU time, on three cores of a machine with a load of 10 to 60. Its traffic is synthetic: it has no hinged and no
-expiring proposals, and its independent votes all arrive in one block. No node serves these receipts yet.
+expiring proposals, and its independent votes all arrive in one block. [receipt-cost.md](receipt-cost.md) continues with real storage and many connections.
 
 ## Roofline
 

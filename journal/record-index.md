@@ -15,13 +15,12 @@ Only the last was built. The figures of the others are arithmetic.
 | A row per block, with the runs of its voted numbers | 1 | Every row up to the deadline |
 | That, with a posting per 1,024 numbers and 64 blocks | 2.25 measured, with the page's own row | The postings of one bucket, then 64 rows for each |
 
-The runs of the last 1,024 blocks are also in memory. Decoded blocks stay in a cache of an estimated 64 MiB until 10 s after their last use.
+The runs of the last 1,024 blocks are also in memory. [receipt-cost.md](receipt-cost.md) describes the caches of the blocks themselves.
 
 ## Measurements
 
 One run of 100 blocks after 150 for warm-up: `EngineBenchmark`'s chains, 600 voters, 240 proposals per block, modelled signatures,
 three shared Xeon cores, thread CPU time per proposal. One connection got every receipt, and the bundles of this run were not verified.
-The driver is not in the repository.
 
 | Votes | Index rows | Whole commit | Receipt | Bundle bytes | Decodings per block |
 | --- | --- | --- | --- | --- | --- |
@@ -29,8 +28,8 @@ The driver is not in the repository.
 | Independent | 0.09 us | 5.8 us | 38.8 us | 1,006 | 1.00 |
 | Delayed | No result | | | | |
 
-The run reached its timeout of 170 s, build included, in the delayed pattern. The cause is unknown. It may be the generator, or a
-working set above the cache's 64 MiB, which would decode blocks again for each bundle. That size is an estimate, so measure this first.
+The run reached its timeout of 170 s, build included, in the delayed pattern. The cause was a working set above the 64 MiB
+of the cache of decoded blocks; see [receipt-cost.md](receipt-cost.md). The driver is now `ProofArchiveBenchmark`.
 
 ## Related choices
 
@@ -44,4 +43,3 @@ working set above the cache's 64 MiB, which would decode blocks again for each b
 ## Open
 
 - Pruning keeps the header log, which grows by two rows per block.
-- The memory of one receipt has no bound of its own: it holds every block that it has read.

@@ -9,8 +9,6 @@ import coop.cirrane.core.codec.Sha256;
  * second, so it creates no object per path. Use an instance on the thread that created it.
  */
 public final class MerklePathWriter {
-  /** The offset of the nodes of a tree that has none stored. */
-  public static final int NO_NODES = -1;
 
   private static final int INPUT_BYTES = 1 + 2 * Digest.LENGTH;
 
@@ -22,8 +20,6 @@ public final class MerklePathWriter {
 
   private MerkleTree.LeafSource leaves = (_, _) -> {};
   private int size;
-  private byte[] nodes = {};
-  private int nodesOffset;
 
   public MerklePathWriter(int maxSize) {
     inputs = new byte[(1 + Integer.SIZE - Integer.numberOfLeadingZeros(maxSize)) * INPUT_BYTES];
@@ -32,15 +28,9 @@ public final class MerklePathWriter {
     }
   }
 
-  /**
-   * Selects a tree. {@code nodes} holds from {@code nodesOffset} on what {@link
-   * MerkleTree#writeCompactNodes} wrote, unless that is {@link #NO_NODES}.
-   */
-  public void setTree(MerkleTree.LeafSource leaves, int size, byte[] nodes, int nodesOffset) {
+  public void setTree(MerkleTree.LeafSource leaves, int size) {
     this.leaves = leaves;
     this.size = size;
-    this.nodes = nodes;
-    this.nodesOffset = nodesOffset;
   }
 
   /** Writes {@link MerkleTree#proveInclusion} as a list. */
@@ -48,9 +38,7 @@ public final class MerklePathWriter {
     writer.writeCount(MerkleProofs.getPathLength(leafIndex, size));
     for (int level = 0; (size - 1) >> level > 0; level++) {
       int siblingIndex = (leafIndex >> level) ^ 1;
-      if (isStored(level, siblingIndex)) {
-        writer.writeFixed(nodes, getOffset(level, siblingIndex), Digest.LENGTH);
-      } else if (siblingIndex << level < size) {
+      if (siblingIndex << level < size) {
         hashNode(level, siblingIndex, 1);
         writer.writeFixed(inputs, 1, Digest.LENGTH);
       }
@@ -59,9 +47,7 @@ public final class MerklePathWriter {
 
   /** The last node of a level can have fewer leaves than the others. */
   private void hashNode(int level, int index, int outputOffset) {
-    if (isStored(level, index)) {
-      System.arraycopy(nodes, getOffset(level, index), inputs, outputOffset, Digest.LENGTH);
-    } else if (level == 0) {
+    if (level == 0) {
       leaves.writeLeaf(index, leaf.clear().writeByte(MerkleHashes.LEAF_TAG));
       leaf.hashInto(sha256, inputs, outputOffset);
     } else if ((2 * index + 1) << (level - 1) >= size) {
@@ -72,13 +58,5 @@ public final class MerklePathWriter {
       hashNode(level - 1, 2 * index + 1, offset + 1 + Digest.LENGTH);
       sha256.hashInto(inputs, offset, INPUT_BYTES, inputs, outputOffset);
     }
-  }
-
-  private boolean isStored(int level, int index) {
-    return nodesOffset != NO_NODES && level >= MerkleTree.COMPACT_LEVEL && index < size >> level;
-  }
-
-  private int getOffset(int level, int index) {
-    return nodesOffset + MerkleTree.getOffset(size, MerkleTree.COMPACT_LEVEL, level, index);
   }
 }

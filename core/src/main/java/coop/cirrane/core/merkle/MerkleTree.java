@@ -1,7 +1,5 @@
 package coop.cirrane.core.merkle;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
@@ -101,12 +99,6 @@ public final class MerkleTree implements MerkleNodeSource {
     byte[] hash = new byte[Digest.LENGTH];
     new Hasher(Objects.requireNonNull(leaves)).hashSubtree(level, checkedIndex, hash, 0);
     return Digest.fromBytes(hash);
-  }
-
-  /** Writes the nodes of a compact tree, for {@link MerklePathWriter}. */
-  public void writeCompactNodes(ByteWriter writer) {
-    checkState(firstStoredLevel == COMPACT_LEVEL, "the tree is not compact");
-    writer.writeFixed(nodes);
   }
 
   private int getOffset(int level, int index) {

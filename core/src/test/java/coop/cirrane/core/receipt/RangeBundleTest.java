@@ -208,18 +208,22 @@ class RangeBundleTest {
         reader.readBundle(
             failing.writeBundle(chain.signHead(), 0, entries.stream().map(select).iterator())));
     entries.addAll(decideTwo(record -> record));
-    chain.closeEpoch();
-    chain.commitBlock();
     for (int count = 0; count < 2; count++) {
       Iterator<RecordSelection> broken =
           Iterators.transform(List.of(2, 4).iterator(), index -> select.apply(entries.get(index)));
       assertThrows(
           IndexOutOfBoundsException.class, () -> failing.writeBundle(chain.signHead(), 0, broken));
     }
+    // A record's epoch is relative to the head's, so one that the failed bundle encoded is now
+    // wrong.
+    chain.closeEpoch();
+    chain.commitBlock();
     RangeBundle bundle =
         reader.readBundle(
             failing.writeBundle(chain.signHead(), 0, entries.stream().map(select).iterator()));
     assertEquals(entries, Lists.transform(verifier.verify(bundle), VerifiedReceipt::entry));
+    assertEquals(
+        List.of(0L, 0L, 0L, 0L), Lists.transform(bundle.newRecords, record -> record.epochNumber));
   }
 
   @Test

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * search must touch only the leaves of its batch. Immutable while the array is.
  *
  * <pre>
- * set       = signature leafCount:u32 (batch:u16 choicesEnd:u16 summary:u32)* choices* node*
+ * set       = signature leafCount:u32 (batch:u16 choicesEnd:u16 summary:u32)* choices*
  * records   = count BallotRecord*            one list per batch that has sheets
  * reference = positionMask:u32 signer:12 set:12 leaf:8       by batch, in block order
  * batch     = openingHash referenceOffset:u32 referenceCount:u32 recordOffset:u32
@@ -43,7 +43,7 @@ public final class BlockBallots {
   private static final int NO_RECORDS = -1;
 
   /** Where the sections of an encoding start, relative to its own start. */
-  public record Layout(int setOffsetsOffset, int batchesOffset, int batchCount, boolean hasTrees) {}
+  public record Layout(int setOffsetsOffset, int batchesOffset, int batchCount) {}
 
   private final byte[] bytes;
   private final int baseOffset;
@@ -56,14 +56,9 @@ public final class BlockBallots {
     this.layout = layout;
   }
 
-  /**
-   * Encodes the ballots of {@code body} into an empty {@code writer}.
-   *
-   * @param hasTrees whether to store the sets' Merkle nodes, which a verified set holds already;
-   *     otherwise each proof hashes its whole set
-   */
-  public static Layout write(BlockBody body, boolean hasTrees, ByteWriter writer) {
-    return new Packer(writer, hasTrees).writeBody(body);
+  /** Encodes the ballots of {@code body} into an empty {@code writer}. */
+  public static Layout write(BlockBody body, ByteWriter writer) {
+    return new Packer(writer).writeBody(body);
   }
 
   /** Returns the bit of a position in a reference's mask. */
@@ -103,13 +98,7 @@ public final class BlockBallots {
     SparseChoices choices = set.getChoices(leafIndex);
     if (collector.offerLeaf(signerIndex, choices)) {
       MerklePathWriter paths = collector.getPathWriter();
-      paths.setTree(
-          set,
-          set.leafCount,
-          bytes,
-          layout.hasTrees
-              ? baseOffset + set.getChoicesOffset(set.leafCount)
-              : MerklePathWriter.NO_NODES);
+      paths.setTree(set, set.leafCount);
       ByteWriter writer = collector.startProof();
       LeafProof.writePrefix(writer, choices, leafIndex, set.leafCount);
       paths.writePath(leafIndex, writer);
@@ -208,7 +197,6 @@ public final class BlockBallots {
 
   private static final class Packer {
     private final ByteWriter writer;
-    private final boolean hasTrees;
     private final Map<Digest, BatchContents> batchesByHash = new HashMap<>();
     private final List<BatchContents> batches = new ArrayList<>();
 
@@ -217,9 +205,8 @@ public final class BlockBallots {
 
     private final SparseChoices[] choices = new SparseChoices[BallotSet.MAX_LEAF_COUNT];
 
-    Packer(ByteWriter writer, boolean hasTrees) {
+    Packer(ByteWriter writer) {
       this.writer = writer;
-      this.hasTrees = hasTrees;
     }
 
     Layout writeBody(BlockBody body) {
@@ -246,7 +233,7 @@ public final class BlockBallots {
       }
       batches.sort(Comparator.comparing(batch -> batch.openingHash));
       batches.forEach(batch -> writer.writeInt(batch.number));
-      return new Layout(setOffsetsOffset, batchesOffset, batches.size(), hasTrees);
+      return new Layout(setOffsetsOffset, batchesOffset, batches.size());
     }
 
     private void writeSet(int setIndex, BallotSet set) {
@@ -265,9 +252,6 @@ public final class BlockBallots {
       }
       for (int index = 0; index < leafCount; index++) {
         choices[index].write(writer);
-      }
-      if (hasTrees) {
-        set.buildTree().writeCompactNodes(writer);
       }
     }
 

@@ -48,14 +48,11 @@ final class BallotCache {
   private record Slot(Chunk chunk, BlockBallots ballots) {}
 
   private final int maxChunkCount;
-  private final boolean hasTrees;
   private final Map<Long, Slot> slotsByHeight = new ConcurrentHashMap<>();
   private final Deque<Chunk> chunks = new ArrayDeque<>();
 
-  /** See {@link BlockBallots#write} for {@code hasTrees}. */
-  BallotCache(int maxChunkCount, boolean hasTrees) {
+  BallotCache(int maxChunkCount) {
     this.maxChunkCount = maxChunkCount;
-    this.hasTrees = hasTrees;
   }
 
   /** Returns false if the block is absent. {@code reader} must not keep its argument. */
@@ -75,7 +72,7 @@ final class BallotCache {
   /** Packs a block, and passes it to {@code reader}. One larger than a chunk is not kept. */
   void addBlock(long height, BlockBody body, Consumer<BlockBallots> reader) {
     ByteWriter writer = BUFFER.take();
-    BlockBallots.Layout layout = BlockBallots.write(body, hasTrees, writer);
+    BlockBallots.Layout layout = BlockBallots.write(body, writer);
     if (writer.size() > CHUNK_BYTES) {
 
       reader.accept(new BlockBallots(writer.copyBytes(), 0, layout));

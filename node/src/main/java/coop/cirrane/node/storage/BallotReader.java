@@ -22,7 +22,7 @@ final class BallotReader {
 
   private final DiskLedgerStore store;
 
-  private final BallotCache loadedBallots = new BallotCache(8, false);
+  private final BallotCache loadedBallots = new BallotCache(8);
 
   BallotReader(DiskLedgerStore store) {
     this.store = store;

@@ -181,7 +181,7 @@ class PackedBallotsTest {
           collector.addBlock(2, ballots);
           results.add(List.copyOf(collector.decodeProofs().values()));
         };
-    BallotCache cache = new BallotCache(1, true);
+    BallotCache cache = new BallotCache(1);
     cache.addBlock(2, first, collect);
     assertTrue(
         cache.tryRead(
