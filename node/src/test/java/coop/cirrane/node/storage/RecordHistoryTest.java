@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.core.block.Block;
-import coop.cirrane.core.block.Head;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.ledger.InMemoryLedgerStore;
@@ -118,7 +117,6 @@ class RecordHistoryTest {
       ledger.copyBlocks(storage.getLedger(), ledger.getHeight());
       backfill(source, storage, 40);
       LedgerArchive archive = storage.getArchive();
-      Head head = archive.findLatestHead().orElseThrow();
       Entry beforeGap =
           source.listEntries().stream()
               .filter(
