@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.ClientContext;
+import coop.cirrane.client.Freshness;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Genesis;
@@ -25,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -124,9 +126,12 @@ final class ReleasedCluster implements AutoCloseable {
       NodeConfig config = NodeConfig.read(nodeDirectory.resolve(NodeConfig.FILE_NAME));
       configs[index] = config;
       resources.add(CirraneNode.start(config, clock));
-      clients[index] =
-          resources.add(
-              new CirraneClient(resources.add(new ClientContext(genesis)), List.of(getUrl(index))));
+      ClientContext context = resources.add(new ClientContext(genesis));
+      // The client's clock is ahead of the nodes' by the fixture's age.
+      context.setFreshness(
+          Freshness.withMaxAge(
+              Duration.between(clock.instant(), Instant.now()).abs().plus(TIMEOUT)));
+      clients[index] = resources.add(new CirraneClient(context, List.of(getUrl(index))));
     }
   }
 

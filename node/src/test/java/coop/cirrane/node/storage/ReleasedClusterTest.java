@@ -18,10 +18,12 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.LegacyReceipt;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.ReceiptVerifier;
+import coop.cirrane.core.receipt.VerifiedReceipt;
 import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.node.audit.Auditor;
+import coop.cirrane.node.audit.LedgerRestorer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -89,6 +91,11 @@ class ReleasedClusterTest {
       SignedProposal proposal = cluster.createProposal(ProposalType.DISPATCH_RULE, "new", "1");
       assertEquals(Outcome.PASSED, client.propose(proposal, TIMEOUT).join().outcome());
       Head latestHead = client.getHead(TIMEOUT).join().head();
+      assertTrue(latestHead.header().extension().isPresent(), "the ledger is not upgraded");
+      for (Receipt saved : cluster.readReceipts()) {
+        VerifiedReceipt proved = client.proveAgainstHead(saved, latestHead, TIMEOUT).join();
+        assertEquals(List.of(saved.entry(), latestHead), List.of(proved.entry(), proved.head()));
+      }
       for (int epoch = 0; epoch <= 1; epoch++) {
         // The threshold needs the yes of node 0, whose policy would now vote no.
         assertPassed(cluster, "webhook/open/" + epoch);
@@ -112,7 +119,16 @@ class ReleasedClusterTest {
     Genesis genesis = Json.readFile(directory.resolve("genesis.json"), Genesis.class);
     try (Auditor auditor = Auditor.create(genesis, SCHEME, (_, _) -> {})) {
       auditor.addDirectory(directory.resolve("data/node-003"));
-      assertEquals(0, auditor.awaitChecks().offenseCount());
+      Auditor.Report report = auditor.awaitChecks();
+      assertEquals(0, report.offenseCount());
+      assertEquals(
+          report,
+          LedgerRestorer.restore(
+              directory.resolve("data/node-003"),
+              directory.resolve("restored"),
+              genesis,
+              SCHEME,
+              (_, _) -> {}));
     }
   }
 
