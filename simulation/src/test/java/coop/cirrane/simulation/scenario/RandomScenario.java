@@ -307,15 +307,16 @@ public final class RandomScenario {
   /** No policy repeats a choice meanwhile, so a node that drops one cannot hide it. */
   private static void checkAcceptedChoicesAreRecorded(SimulatedCluster cluster) {
     long endMs = cluster.getWallTimeMs() + BALLOT_TIMEOUT.toMillis();
-    for (Optional<String> missing;
-        (missing = cluster.getInvariants().findUnrecordedChoice()).isPresent(); ) {
-      Violation.check(
-          cluster.getWallTimeMs() < endMs,
-          Violation.Kind.LOST_BALLOT,
-          "%s, which the chain lacks",
-          missing.get());
+    while (cluster.getWallTimeMs() < endMs
+        && cluster.getInvariants().findUnrecordedChoice().isPresent()) {
       cluster.advanceTime(Duration.ofMillis(100));
     }
+    Optional<String> missing = cluster.getInvariants().findUnrecordedChoice();
+    Violation.check(
+        missing.isEmpty(),
+        Violation.Kind.LOST_BALLOT,
+        "%s, which the chain lacks",
+        missing.orElse(""));
   }
 
   /** Once every policy has a choice, each node gets a ballot recorded on each live proposal. */
