@@ -130,11 +130,7 @@ public final class NodeHost implements Host, AutoCloseable {
 
   private <T> BatchThread<T> startThread(
       String name, MeterRegistry registry, BatchThread.Processor<T> processor) {
-    return startThread(name, BatchThread.MAX_QUEUED_COUNT, registry, processor);
-  }
 
-  private <T> BatchThread<T> startThread(
-      String name, int maxQueuedCount, MeterRegistry registry, BatchThread.Processor<T> processor) {
     Timer timer =
         Timer.builder("cirrane.batch")
             .description("Time of one batch of signing or disk work, its sync included")
@@ -142,7 +138,7 @@ public final class NodeHost implements Host, AutoCloseable {
             .register(registry);
     return new BatchThread<>(
         name,
-        maxQueuedCount,
+        BatchThread.MAX_QUEUED_COUNT,
         batch -> {
           Timer.Sample sample = Timer.start();
           processor.process(batch);

@@ -15,6 +15,7 @@ import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.range.RangeChoices;
+import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.simulation.byzantine.Adversary;
@@ -121,6 +122,33 @@ class EvidenceCostTest extends OffenseTest {
 
     assertEquals(
         16, countsByRun.entrySet().stream().mapToInt(Multiset.Entry::getCount).max().orElseThrow());
+  }
+
+  @Test
+  void readsForRemovedPagesEndWithTheRetentionPeriod() {
+    start(
+        createOptions(1, 4)
+            .setBehavior(0, SCRIPTED)
+            .setVotePattern((index, _) -> index == 0 ? Choice.BLANK : Choice.YES));
+    submitProposals(10);
+    advanceSeconds(20);
+    Digest lastHash = passProposal();
+    advanceSeconds(1);
+    RangeRecord last = signRecord(0, lastHash, "y").record();
+    SimulatedNode holder = getFollowers().getFirst();
+    for (int count = 1; count <= 100; count++) {
+      SubmittedRecord signed = signRecord(0, last.anchor(), 0, "n".repeat(100 + count));
+      cluster
+          .getNode(0)
+          .getProcess()
+          .transmit(List.of(holder.getId()), new Message.Records(0, true, List.of(signed)));
+    }
+    advanceSeconds(35);
+    long readCount = holder.getDisk().getBlockReadCount();
+    advanceSeconds(30);
+
+    assertTrue(readCount > 0);
+    assertEquals(readCount, holder.getDisk().getBlockReadCount());
   }
 
   @ParameterizedTest(name = "{0}")

@@ -31,6 +31,9 @@ final class HeldRecord {
   /** Whether a block holds it, so that every node can find it. */
   boolean isRecorded;
 
+  /** Whether a comparison has needed a block that this node lacked. */
+  boolean awaitsHistory;
+
   boolean isComparedWithHeldRecords;
   boolean isVerified;
   boolean isLogged;

@@ -247,7 +247,14 @@ final class RecordChecker {
       }
       PageView page = state.findPage(held.nextNumber).orElse(null);
       if (page == null || page.layout().firstNumber() > held.nextNumber) {
-        return TallyResult.NEEDS_BLOCKS;
+        if (held.awaitsHistory || !clock.hasExpired(held.retentionStartMs)) {
+          return TallyResult.NEEDS_BLOCKS;
+        }
+        // An overload can leave thousands of honest records, whose reads would outlast it by hours.
+        held.nextNumber =
+            choices.findNextNumber(page == null ? state.nextNumber() : page.layout().firstNumber());
+        held.hasUncountedBallot = true;
+        continue;
       }
       remainingWork -= page.isHot() ? 1 : COLD_PAGE_WORK;
       long lastNumber = page.layout().lastNumber();
@@ -290,6 +297,7 @@ final class RecordChecker {
           held.dueMs = replica.getNowMs();
         },
         () -> {
+          held.awaitsHistory = true;
           if (!held.isReleased && shareRecord(held)) {
             held.dueMs = replica.getNowMs() + RetentionClock.FORWARD_INTERVAL_MS;
           }

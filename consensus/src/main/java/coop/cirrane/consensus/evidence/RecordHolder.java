@@ -151,6 +151,7 @@ final class RecordHolder {
         && held.conflictsWith(recorded)) {
       held.nextNumber = held.record.choices().firstNumber();
       held.dueMs = replica.getNowMs();
+      held.retentionStartMs = clock.getTimeMs();
     }
   }
 
