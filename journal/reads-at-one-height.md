@@ -47,6 +47,7 @@ An unfiltered period needs no second node: times never fall, so an entry and its
 - The first version waited for silent nodes during half of the call's remaining time. That brought back [an old fault](deadline-waives-confirmation.md), found by rereading its entry.
 - The first forgeries of the test had broken inclusion paths, so they passed without reaching the comparison. Each case now states whether the client must detect it alone,
   and the others must produce a wrong answer when only faulty nodes are asked.
+- With two faulty pages that each lacked an entry of the other, the first version returned one of them. A ported test of the old rules found that.
 - `EntryQuery` matched a conflict as an offense, since both have evidence.
 
 ## What remains

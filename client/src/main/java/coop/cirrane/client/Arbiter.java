@@ -34,6 +34,14 @@ interface Arbiter<T> {
    */
   CompletableFuture<Predicate<T>> createTest(List<T> answers);
 
+  /**
+   * Returns whether a proof in {@code other}, which may be wrong itself, shows {@code answer}
+   * wrong.
+   */
+  default boolean isRefutedBy(T answer, T other) {
+    return false;
+  }
+
   /** Fails with the nodes' common refusal, or with UNAVAILABLE if a contradiction remains. */
   default CompletableFuture<Agreement<T>> resolveReplies(Replies<T> replies) {
     SequencedMap<URI, ApiError> refusals = new LinkedHashMap<>(replies.refusalsByNode());
@@ -49,8 +57,17 @@ interface Arbiter<T> {
               if (hasDifference(answers) || !(refusals.isEmpty() || refutesRefusals(answer))) {
                 throw new Replies<>(answers, refusals).createContradiction(this::getContent);
               }
+              if (replies.answersByNode().values().stream()
+                  .anyMatch(other -> isRefutedBy(answer, other))) {
+                throw createRefutation(replies.answersByNode());
+              }
               return new Agreement<>(answer, List.copyOf(answers.keySet()));
             });
+  }
+
+  private ApiException createRefutation(Map<URI, T> answers) {
+    return new ApiException(
+        ErrorCode.UNAVAILABLE, "a proof refutes each of the answers of " + answers.keySet());
   }
 
   private boolean hasDifference(Map<URI, T> answers) {
@@ -72,8 +89,7 @@ interface Arbiter<T> {
                 return CompletableFuture.completedFuture(answers);
               }
               if (rest.isEmpty()) {
-                throw new ApiException(
-                    ErrorCode.UNAVAILABLE, "a proof refutes the answers of " + answers.keySet());
+                throw createRefutation(answers);
               }
               return eliminateAnswers(rest);
             });

@@ -19,7 +19,7 @@ final class EntryArbiter extends ListingArbiter<ProvenEntry> {
 
   /** {@code readTally} reads at the height of {@code listing}. */
   EntryArbiter(EntryListing listing, Function<Digest, CompletableFuture<Tally>> readTally) {
-    super(listing);
+    super(listing, true);
     this.readTally = readTally;
   }
 

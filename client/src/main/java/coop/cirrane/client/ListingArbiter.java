@@ -6,14 +6,19 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Compares the pages of a {@link Listing} item by item. */
 abstract class ListingArbiter<I> implements Arbiter<Listing.Page<I>> {
   final Listing<I> listing;
+  private final boolean hasProvedItems;
 
-  ListingArbiter(Listing<I> listing) {
+  /** {@code hasProvedItems} is whether each verified item is proved to belong to the list. */
+  ListingArbiter(Listing<I> listing, boolean hasProvedItems) {
+    this.hasProvedItems = hasProvedItems;
     this.listing = listing;
   }
 
@@ -35,6 +40,18 @@ abstract class ListingArbiter<I> implements Arbiter<Listing.Page<I>> {
   @Override
   public final boolean refutesRefusals(Listing.Page<I> page) {
     return !page.items().isEmpty();
+  }
+
+  @Override
+  public final boolean isRefutedBy(Listing.Page<I> page, Listing.Page<I> other) {
+    Set<Long> indexes = page.items().stream().map(listing::getIndex).collect(Collectors.toSet());
+    return hasProvedItems
+        && other.items().stream()
+            .map(listing::getIndex)
+            .anyMatch(
+                index ->
+                    listing.toPosition(index) < listing.toEndPosition(page.next())
+                        && !indexes.contains(index));
   }
 
   @Override

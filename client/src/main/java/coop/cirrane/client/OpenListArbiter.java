@@ -21,7 +21,7 @@ final class OpenListArbiter extends ListingArbiter<OpenProposalList.Item> {
   /** {@code readTally} reads at the height of {@code listing}. */
   OpenListArbiter(
       OpenListing listing, Function<Digest, CompletableFuture<TallyResponse>> readTally) {
-    super(listing);
+    super(listing, false);
     this.readTally = readTally;
   }
 
