@@ -55,7 +55,8 @@ final class RemoteLedger implements AutoCloseable {
   }
 
   void auditThroughCurrentHead(Auditor auditor) {
-    Head head = ClientSession.await(getFailoverClient(auditedUrl).getHead(timeout)).head();
+    Head head =
+        ClientSession.await(getFailoverClient(auditedUrl).createReader().getHead(timeout)).head();
     if (head != null) {
       auditThrough(auditor, head, auditedUrl);
     }
