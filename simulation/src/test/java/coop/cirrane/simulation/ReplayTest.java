@@ -199,6 +199,39 @@ class ReplayTest extends ClusterTest {
         () -> node.getHeadHeight() >= last.header().height());
   }
 
+  /** A faulty leader sends the node no block, and its zone's other nodes serve none. */
+  @Test
+  void aNodeDoesNotKeepAskingNeighborsThatWithholdBlocks() {
+    start(
+        createOptions(1, 9)
+            .setBehavior(1, SCRIPTED)
+            .setBehavior(2, SCRIPTED)
+            .setRegionIndexes(index -> index / 3));
+    node = cluster.getNode(0);
+    rotateLeaderUntil(leader -> !leader.isHonest());
+    List<SimulatedNode> askedNodes = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, receiver, message) -> {
+              if (sender.equals(node) && message instanceof Message.BlockRequest) {
+                askedNodes.add(receiver);
+              }
+              return sender.isHonest()
+                  || !receiver.equals(node)
+                  || !(message instanceof Message.BlockProposal
+                      || message instanceof Message.ChainResponse);
+            });
+    for (int count = 0; count < 8; count++) {
+      submitProposal();
+      cluster.advanceTime(Duration.ofMillis(120));
+    }
+
+    long wastedCount = askedNodes.stream().filter(asked -> !asked.isHonest()).count();
+    assertTrue(
+        askedNodes.size() >= 10 && 3 * wastedCount < askedNodes.size(), "asked: " + askedNodes);
+  }
+
   private record PoorServer(boolean servesOneBlock) implements Behavior {
     @Override
     public void receive(NodeProcess process, String peerId, Message message) {

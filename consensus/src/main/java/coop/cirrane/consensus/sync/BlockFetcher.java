@@ -2,6 +2,7 @@ package coop.cirrane.consensus.sync;
 
 import com.google.common.collect.Iterables;
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.pacing.CatchUpRules;
 import coop.cirrane.consensus.pacing.Pacemaker;
@@ -14,6 +15,7 @@ import coop.cirrane.core.epoch.NodeSet;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -25,12 +27,16 @@ public final class BlockFetcher {
   private static final int MAX_MISSING_COUNT = 16;
   private static final int MAX_REQUESTED_COUNT = 4;
 
+  /** How long a peer that has left a request unanswered is asked only as a last resort. */
+  private static final long SILENT_PEER_MS = 2_000;
+
   private static final class MissingBlock {
     final long view;
     final Optional<NodeSet> holders;
     boolean isCertified;
     long requestMs;
     int attempt;
+    int askedPeerIndex;
 
     MissingBlock(long view, Optional<NodeSet> holders, long requestMs) {
       this.view = view;
@@ -46,12 +52,17 @@ public final class BlockFetcher {
   private Map<Digest, MissingBlock> missingBlocks = new LinkedHashMap<>();
   private Optional<Statement> announcedProposal = Optional.empty();
 
+  /** By node index, when a request to it last timed out. */
+  private final long[] timeoutTimesMs;
+
   public BlockFetcher(
       EpochContext context, CertificateStore certificates, BlockTree tree, Pacemaker pacemaker) {
     this.context = context;
     this.pacemaker = pacemaker;
     this.certificates = certificates;
     this.tree = tree;
+    timeoutTimesMs = new long[context.getNodeCount()];
+    Arrays.fill(timeoutTimesMs, ReplicaContext.NEVER_MS);
   }
 
   /** Notes the block that the current leader says it has sent. */
@@ -102,6 +113,7 @@ public final class BlockFetcher {
         context.getNowMs()
             + Math.min(Tuning.MAX_BLOCK_RETRY_MS, getRetryIntervalMs() * (1 + missing.attempt / 4));
     missing.attempt++;
+    missing.askedPeerIndex = peerIndex;
     context.send(peerIndex, new Message.BlockRequest(context.getEpochNumber(), blockHash));
   }
 
@@ -122,6 +134,9 @@ public final class BlockFetcher {
   }
 
   private int selectHolder(MissingBlock missing) {
+    if (missing.attempt > 0 && missing.isCertified) {
+      timeoutTimesMs[missing.askedPeerIndex] = context.getNowMs();
+    }
     int leaderIndex = context.schedule.getLeader(Views.getWindow(missing.view));
     if (missing.attempt % 4 == 3) {
       return leaderIndex;
@@ -133,11 +148,17 @@ public final class BlockFetcher {
     int peer = context.samplePeer(samplingAttempt);
     for (int draw = 0;
         draw < 8
-            && (peer == leaderIndex || (prefersHolders && !missing.holders.get().contains(peer)));
+            && (peer == leaderIndex
+                || isSilent(peer)
+                || (prefersHolders && !missing.holders.get().contains(peer)));
         draw++) {
-      peer = context.samplePeer(samplingAttempt);
+      peer = context.samplePeer(draw >= 2 && isSilent(peer) ? 1 : samplingAttempt);
     }
     return peer;
+  }
+
+  private boolean isSilent(int peerIndex) {
+    return context.getNowMs() - timeoutTimesMs[peerIndex] < SILENT_PEER_MS;
   }
 
   private void updateMissingBlocks() {
