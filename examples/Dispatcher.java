@@ -2,10 +2,12 @@
 //
 //   java --enable-native-access=ALL-UNNAMED -cp CLIENT_CLASS_PATH examples/Dispatcher.java \
 //       GENESIS_FILE JOURNAL_FILE NODE_URL[,NODE_URL...] [--once]
+//       [--max-age-seconds 30] [--trusted-head FILE [--snapshot FILE]]
 //
 // The effect of a page of entries and the index after it are stored in one atomic step: one line of
 // the journal. With a database, put both in one transaction. With --once, the program ends once it
-// has applied the entries that the ledger had at its start.
+// has applied the entries of a head that was at most --max-age-seconds old at its start. Otherwise
+// it writes to standard error while no node proves such a head.
 //
 // A change is to be applied at its effective_ms, unless a later change of its key lists its
 // ledger_index under "cancels". Changes that are already due apply in ledger order.
@@ -15,38 +17,48 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.ClientContext;
 import coop.cirrane.client.EntryQuery;
+import coop.cirrane.client.Freshness;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.EntryList;
 import coop.cirrane.core.api.ProvenEntry;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.json.HeadDocuments;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.ValueSchedule;
+import coop.cirrane.core.receipt.EpochChain;
+import coop.cirrane.core.receipt.ReceiptVerifier;
+import coop.cirrane.crypto.NativeSignatureScheme;
 
 static final int PAGE_SIZE = 1_000;
 static final Duration POLL_WAIT = Duration.ofSeconds(10);
+static final Duration HEAD_INTERVAL = Duration.ofSeconds(5);
 static final Duration TIMEOUT = Duration.ofSeconds(30);
 
 /** The ledger indexes of the scheduled changes, by type and key. */
 final Map<List<String>, ValueSchedule<Long>> schedules = new HashMap<>();
 
 void main(String[] arguments) throws Throwable {
-  boolean isOnce = arguments.length == 4 && arguments[3].equals("--once");
-  if (arguments.length != (isOnce ? 4 : 3)) {
-    System.err.println("usage: Dispatcher.java GENESIS_FILE JOURNAL_FILE NODE_URLS [--once]");
-    System.exit(2);
-  }
+  Map<String, String> options = parseOptions(arguments);
+  boolean isOnce = options.containsKey("--once");
   Genesis genesis = Json.readFile(Path.of(arguments[0]), Genesis.class);
   List<URI> nodeUrls = Stream.of(arguments[2].split(",")).map(URI::create).toList();
-  try (RandomAccessFile journal = new RandomAccessFile(arguments[1], "rw");
-      ClientContext context = new ClientContext(genesis);
+  try (ClientContext context = new ClientContext(createVerifier(genesis, options), 1, 1);
+      RandomAccessFile journal = new RandomAccessFile(arguments[1], "rw");
       CirraneClient client = new CirraneClient(context, nodeUrls)) {
+    long maxAgeSeconds = Long.parseLong(options.getOrDefault("--max-age-seconds", "30"));
+    context.setFreshness(Freshness.withMaxAge(Duration.ofSeconds(maxAgeSeconds)));
     lockJournal(arguments[1]);
     long nextIndex = recoverJournal(journal);
     long endIndex = isOnce ? client.getHead(TIMEOUT).join().ledgerSize() : Long.MAX_VALUE;
+    if (!isOnce) {
+      Thread.ofVirtual().start(() -> followHead(client));
+    }
     while (nextIndex < endIndex) {
       // The client proves each entry, and refuses a page with a gap. A filter would let a node
       // leave out a decision unnoticed, so the query has none.
@@ -67,6 +79,57 @@ void main(String[] arguments) throws Throwable {
         appendRecord(journal, listChanges(page), nextIndex);
       }
     }
+  }
+}
+
+Map<String, String> parseOptions(String[] arguments) {
+  Map<String, String> options = new HashMap<>();
+  boolean isValid = arguments.length >= 3;
+  for (int index = 3; index < arguments.length && isValid; index++) {
+    String name = arguments[index];
+    boolean hasValue =
+        Set.of("--max-age-seconds", "--trusted-head", "--snapshot").contains(name)
+            && index + 1 < arguments.length;
+    isValid = hasValue || name.equals("--once");
+    options.put(name, hasValue ? arguments[++index] : "");
+  }
+  if (!isValid
+      || !options.getOrDefault("--max-age-seconds", "30").matches("[1-9][0-9]{0,8}")
+      || (options.containsKey("--snapshot") && !options.containsKey("--trusted-head"))) {
+    System.err.println(
+        "usage: Dispatcher.java GENESIS_FILE JOURNAL_FILE NODE_URLS [--once]"
+            + " [--max-age-seconds N] [--trusted-head FILE [--snapshot FILE]]");
+    System.exit(2);
+  }
+  return options;
+}
+
+/** With a trusted head, keys that were retired before its epoch prove nothing. */
+ReceiptVerifier createVerifier(Genesis genesis, Map<String, String> options) throws IOException {
+  ReceiptVerifier verifier = new ReceiptVerifier(NativeSignatureScheme.INSTANCE, genesis);
+  if (!options.containsKey("--trusted-head")) {
+    return verifier;
+  }
+  EpochChain trusted =
+      HeadDocuments.parse(Json.readFile(Path.of(options.get("--trusted-head")), JsonNode.class));
+  Epoch epoch =
+      options.containsKey("--snapshot")
+          ? new Epoch(genesis, Json.readFile(Path.of(options.get("--snapshot")), Snapshot.class))
+          : verifier.verifyTransitions(trusted.transitions());
+  verifier = new ReceiptVerifier(NativeSignatureScheme.INSTANCE, epoch);
+  verifier.verifyHead(trusted.head(), List.of());
+  return verifier;
+}
+
+/** No signature proves the end of the ledger. The client refuses an end below a verified head. */
+void followHead(CirraneClient client) {
+  while (true) {
+    try {
+      client.getHead(TIMEOUT).join();
+    } catch (CompletionException e) {
+      System.err.println("no valid and recent head: " + e.getCause());
+    }
+    LockSupport.parkNanos(HEAD_INTERVAL.toNanos());
   }
 }
 

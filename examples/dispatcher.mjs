@@ -1,22 +1,29 @@
 // Applies each passed decision exactly once, in ledger order and verified, across its own crashes.
 //
 //   node examples/dispatcher.mjs GENESIS_FILE JOURNAL_FILE NODE_URL[,NODE_URL...] [--once]
+//       [--max-age-seconds 30] [--trusted-head FILE [--snapshot FILE]]
 //
 // The effect of a page of entries and the index after it are stored in one atomic step: one line of
 // the journal. With a database, put both in one transaction. With --once, the program ends once it
-// has applied the entries that the ledger had at its start.
+// has applied the entries of a head that was at most --max-age-seconds old at its start. Otherwise
+// it writes to standard error while no node proves such a head.
 //
 // A change is to be applied at its effective_ms, unless a later change of its key lists its
 // ledger_index under "cancels". Changes that are already due apply in ledger order.
 import { spawnSync } from "node:child_process";
 import { appendFileSync, createReadStream, fsyncSync, ftruncateSync, openSync, readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
+import { parseArgs } from "node:util";
 import {
   addScheduledVersion,
+  checkHeadAge,
   checkValueCount,
   listChanges,
   MAX_DOCUMENT_BYTES,
   parseGenesis,
+  parseHead,
+  parseSnapshot,
+  trustHead,
   verifyResponse,
 } from "../verifier-js/src/index.js";
 
@@ -25,20 +32,45 @@ import {
 const PAGE_SIZE = 1000;
 const POLL_WAIT_MS = 10_000;
 const HEAD_INTERVAL_MS = 5_000;
+/** A node waits this long for the empty block that makes its head recent. */
+const BLOCK_WAIT_MS = 7_000;
 /** A node ends a page at 2 MiB of encoded values. Their JSON has at least this size. */
 const MIN_FULL_PAGE_BYTES = 1 << 20;
 const READ_TIMEOUT_MS = 10_000;
 const INITIAL_TIMEOUT_MS = 30_000;
 const MAX_TIMEOUT_MS = 960_000;
 
-const isOnce = process.argv[5] === "--once";
-if (process.argv.length !== (isOnce ? 6 : 5)) {
-  console.error("usage: dispatcher.mjs GENESIS_FILE JOURNAL_FILE NODE_URLS [--once]");
-  process.exit(2);
+function parseArguments() {
+  try {
+    const { values, positionals } = parseArgs({
+      allowPositionals: true,
+      options: {
+        once: { type: "boolean" },
+        "max-age-seconds": { type: "string", default: "30" },
+        "trusted-head": { type: "string" },
+        snapshot: { type: "string" },
+      },
+    });
+    const { once: isOnce, "max-age-seconds": maxAge, "trusted-head": headFile, snapshot: snapshotFile } = values;
+    if (positionals.length !== 3) throw new Error(`expected 3 arguments, got ${positionals.length}`);
+    if (!/^[1-9]\d{0,8}$/.test(maxAge)) throw new Error("--max-age-seconds must be in 1..999999999");
+    if (snapshotFile !== undefined && headFile === undefined) throw new Error("--snapshot requires --trusted-head");
+    const [genesisFile, journalFile, nodeUrlList] = positionals;
+    let genesis = parseGenesis(readFileSync(genesisFile));
+    if (headFile !== undefined) {
+      const snapshot = snapshotFile === undefined ? undefined : parseSnapshot(readFileSync(snapshotFile));
+      genesis = trustHead(genesis, parseHead(readFileSync(headFile)), snapshot);
+    }
+    return { genesis, journalFile, nodeUrlList, isOnce, maxAgeMs: 1000 * Number(maxAge) };
+  } catch (error) {
+    console.error(`${/** @type {Error} */ (error).message}
+usage: dispatcher.mjs GENESIS_FILE JOURNAL_FILE NODE_URLS [--once] [--max-age-seconds N] [--trusted-head FILE [--snapshot FILE]]`);
+    return process.exit(2);
+  }
 }
-const [genesisFile, journalFile, nodeUrlList] = process.argv.slice(2);
+
+const { genesis, journalFile, nodeUrlList, isOnce, maxAgeMs } = parseArguments();
 const nodeUrls = [...new Set(nodeUrlList.split(",").map((url) => url.replace(/\/+$/, "")))];
-const genesis = parseGenesis(readFileSync(genesisFile));
 const journal = openSync(journalFile, "a+");
 // Node.js has no file locks. flock(1) locks the inherited open file, which stays locked until this process ends.
 const lock = spawnSync("flock", ["--nonblock", "3"], { stdio: ["ignore", "ignore", "inherit", journal] });
@@ -52,8 +84,8 @@ const schedules = new Map();
 const timeoutsMs = nodeUrls.map(() => INITIAL_TIMEOUT_MS);
 let currentNodeIndex = 0;
 let verifiedLedgerSize = 0;
-/** @type {ReturnType<typeof verifyResponse>["epoch"] | undefined} the highest verified epoch */
-let latestEpoch;
+/** The highest verified epoch. */
+let latestEpoch = genesis.trustedEpoch;
 
 /**
  * Returns the ledger indexes of the scheduled changes that `change` cancels.
@@ -175,16 +207,17 @@ function listNodeIndexes() {
 
 /**
  * Raises verifiedLedgerSize to the heads of all nodes, because no signature proves the end of the ledger. Returns
- * whether any node has answered.
+ * whether any node has proved a recent head.
  */
 async function updateLedgerSize() {
   let hasAnswer = false;
   for (const nodeIndex of listNodeIndexes()) {
     try {
-      await fetchVerified(nodeIndex, "/v1/head", ({ head }) => head !== null);
+      const { head } = await fetchVerified(nodeIndex, `/v1/head?max_age_ms=${maxAgeMs}`, () => true, BLOCK_WAIT_MS);
+      checkHeadAge(head, maxAgeMs);
       hasAnswer = true;
     } catch (error) {
-      recordFailure(nodeIndex, "valid head", error);
+      recordFailure(nodeIndex, "valid and recent head", error);
     }
   }
   return hasAnswer;
@@ -247,7 +280,7 @@ async function fetchPageFromAnyNode(fromIndex) {
 
 let nextIndex = await recoverJournal();
 if (isOnce && !(await updateLedgerSize())) process.exit(3);
-if (!isOnce && nodeUrls.length > 1) void followLedgerSize();
+if (!isOnce) void followLedgerSize();
 const endIndex = isOnce ? verifiedLedgerSize : Infinity;
 while (nextIndex < endIndex) {
   const page = await fetchPageFromAnyNode(nextIndex);

@@ -66,10 +66,10 @@ async function createFixture(context, getPage, getHeadReceipt = () => receipts.a
     journalFile,
     countSentTransitions: () => transitionCount,
     /** @param {string[]} prefixes the path of each node's URL */
-    async runDispatcher(prefixes = [""], { options = ["--once"], preloadCode = "" } = {}) {
+    async runDispatcher(prefixes = [""], { options = ["--once"], preloadCode = "", nowMs = (getHeadReceipt("/honest/v1/head") ?? receipts[0]).head.timestamp_ms } = {}) {
       const urls = prefixes.map((prefix) => nodeUrl + prefix).join();
       const genesisFile = join(VECTOR_DIRECTORY, "genesis.json");
-      const preload = `--import=data:text/javascript,${encodeURIComponent(preloadCode)}`;
+      const preload = `--import=data:text/javascript,${encodeURIComponent(`Date.now = () => ${nowMs}; ${preloadCode}`)}`;
       const parameters = [preload, PROGRAM_PATH, genesisFile, journalFile, urls, ...options];
       child = spawn(process.execPath, parameters, { stdio: "ignore" });
       return (await once(child, "exit"))[0];
@@ -172,8 +172,8 @@ test("waits for entries at one node while the ledger is idle", async (context) =
   const fixture = await createFixture(
     context,
     (_, path) => (paths.push(path) < 3 ? createPage(undefined) : undefined),
-    () => undefined,
   );
+  appendFileSync(fixture.journalFile, `{"next_index":${receipts[3].head.ledger_size},"changes":[]}\n`);
   await fixture.runDispatcher(["/a", "/b", "/c"], { options: [] });
   assert.deepEqual(paths, Array(3).fill("/a/v1/entries"));
 });
@@ -191,7 +191,7 @@ for (const [name, { getReceipt, options }] of Object.entries({
         lastPath = path;
         return path.startsWith("/faulty") && index < receipts.length ? createPage(getReceipt(index)) : undefined;
       },
-      (path) => (path.startsWith("/faulty") ? undefined : receipts.at(-1)),
+      (path) => receipts.at(path.startsWith("/faulty") ? 0 : -1),
     );
     await fixture.runDispatcher(["/faulty", "/honest"], { options });
     assert.equal(lastPath, "/honest/v1/entries");
@@ -207,7 +207,7 @@ test("stops following a node that shortens its pages, without --once", async (co
       requests.push(`${path} ${index}`);
       return index < 2 ? createPage(receipts[index]) : undefined;
     },
-    (path) => (path.startsWith("/faulty") ? undefined : receipts.at(-1)),
+    (path) => receipts.at(path.startsWith("/faulty") ? 0 : -1),
   );
   // The first page arrives once the second round of heads starts, and so after the first has been verified.
   const preloadCode = `const realFetch = fetch;
@@ -255,6 +255,27 @@ test("reads to the newest head, although the first two nodes give an old one", a
   );
   assert.equal(await fixture.runDispatcher(["/faulty1", "/faulty2", "/honest"]), 0);
   assert.equal(fixture.readChanges().at(-1)?.ledger_index, 3);
+});
+
+for (const [name, offsetMs] of Object.entries({ old: 30_001, "in the future": -30_001 })) {
+  test(`does not end with --once at a head that is ${name}`, async (context) => {
+    const fixture = await createFixture(context, (index) => createPage(receipts[index]));
+    const nowMs = receipts[3].head.timestamp_ms + offsetMs;
+    assert.equal(await fixture.runDispatcher(["/faulty1", "/faulty2"], { nowMs }), 3);
+    assert.equal(await fixture.runDispatcher([""], { nowMs, options: ["--once", "--max-age-seconds", "31"] }), 0);
+  });
+}
+
+test("does not believe nodes that report no block", async (context) => {
+  const fixture = await createFixture(context, () => createPage(undefined), () => undefined);
+  assert.equal(await fixture.runDispatcher(["/faulty1", "/faulty2"]), 3);
+});
+
+test("exits with 2 for a bad option", async (context) => {
+  const fixture = await createFixture(context, (index) => createPage(receipts[index]));
+  for (const options of [["--max-age-seconds", "0"], ["--snapshot", "a"], ["--trusted-head", "absent"], ["--other"]]) {
+    assert.equal(await fixture.runDispatcher([""], { options }), 2, options.join(" "));
+  }
 });
 
 const [first, second] = receipts;

@@ -91,10 +91,16 @@ const response = await fetch(`${baseUrl}/v1/proposals?wait_ms=30000`, {
     signature: sign(null, signedBytes, privateKey).toString("hex"),
   }),
 });
+const text = await response.text();
 // Status 202 means only that the node has received the proposal.
-if (response.status === 200) {
-  console.log(await response.text());
-} else {
-  console.error(`no receipt; status ${response.status}: ${await response.text()}`);
+if (response.status !== 200) {
+  console.error(`no receipt; ${baseUrl} reports status ${response.status}: ${JSON.stringify(text)}`);
   process.exitCode = 1;
+} else if (JSON.parse(text).entry?.proposal_id !== proposalId.toString("hex")) {
+  // A verifier would accept the receipt of another proposal.
+  console.error(`no receipt; the answer of ${baseUrl} is not about this proposal`);
+  process.exitCode = 1;
+} else {
+  console.log(text);
+  console.error(`this receipt is only reported by ${baseUrl}; check it with \`cirrane verify\``);
 }

@@ -131,6 +131,7 @@
         </includes>
         <excludes>
           <exclude>src/verify-worker.js</exclude>
+          <exclude>src/worker-*.js</exclude>
         </excludes>
       </resource>
       <resource>

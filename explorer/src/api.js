@@ -1,38 +1,30 @@
 // The parts of the HTTP API that the explorer reads. /v1/openapi.json describes the answers.
 
-/** @import { Head, Receipt, Snapshot, Transition, EvidenceProof } from "../../verifier-js/src/formats.js" */
+/** @import { Head, RangeReceipt, Receipt, Snapshot, Transition, EvidenceProof } from "../../verifier-js/src/formats.js" */
 
 /**
  * @typedef {Receipt["proposal"]} Proposal
  * @typedef {{index: number, epoch: number, timestamp_ms: number, previous_hash: string}} EntryFields
  * @typedef {EntryFields & {kind: "offense", node_id: string, offense_epoch: number, offense_kind: string}} OffenseEntry
+ * @typedef {EntryFields & {kind: "conflict", node_id: string, conflict_epoch: number, conflict_kind: string, cause: "fence" | "retired_key", cause_height: number}} ConflictEntry
  * @typedef {EntryFields & {kind: "epoch_change", next_snapshot_hash: string}} EpochChangeEntry
- * @typedef {{entry: Receipt["entry"] | OffenseEntry | EpochChangeEntry, proposal?: Proposal, evidence?: EvidenceProof["evidence"], ballots?: {counted: string, late: string}}} ListedEntry
+ * @typedef {{entry: Receipt["entry"] | RangeReceipt["entry"] | OffenseEntry | ConflictEntry | EpochChangeEntry, proposal?: Proposal, evidence?: EvidenceProof["evidence"], ballots?: {counted: string, late: string}}} ListedEntry
  * @typedef {{entries: ListedEntry[], next_index: number | null}} EntryList
  * @typedef {{node_id: string, member_id: string, weight: number, choice: string, late_choice: string | null}} Vote
  * @typedef {{yes_weight: number, no_weight: number, abstain_weight: number, required_weight: number, total_weight: number}} Weights
  * @typedef {Weights & {outcome: string | null, epoch: number, votes: Vote[]}} Tally
- * @typedef {{tally: Tally, receipt: Receipt | null, open_ballots: {proposal: Proposal} | null}} TallyResponse
+ * @typedef {{tally: Tally, receipt: Receipt | RangeReceipt | null, open_ballots: {proposal: Proposal} | null}} TallyResponse
  * @typedef {{ledger_size: number, ledger_root: string, epoch: number, head: Head | null}} HeadResponse
  * @typedef {{name: string, threshold_percent: number}} Type
- * @typedef {{commit_quorum: number, total_weight: number, snapshot: Snapshot & {types?: Type[]}, transitions: Transition[]}} EpochResponse
- * @typedef {{value: string, version: number, ledger_index: number, changed_ms: number | null, effective_ms: number | null}} KeyVersion
- * @typedef {{type: string, key: string, in_force: KeyVersion | null, latest: KeyVersion | null}} Key
- * @typedef {{versions: {value: string, version: number, ledger_index: number, effective_ms: number}[], is_complete: boolean, in_force_version?: number}} Schedule
- * @typedef {object} HistoryVersion
- * @property {number} version
- * @property {number} ledger_index
- * @property {"scheduled" | "in_force" | "replaced" | "cancelled"} status
- * @property {number} start_ms
- * @property {number | null} end_ms
- * @property {string} proposal_id
- * @property {string} member_id
- * @property {string} value
- * @property {string} rationale
+ * @typedef {{commit_quorum: number, total_weight: number, snapshot: Snapshot & {types?: Type[], rules_version?: number}, transitions: Transition[]}} EpochResponse
+ * @typedef {{versions: {value: string, version: number, ledger_index: number, effective_ms: number}[], is_complete: boolean}} Schedule
  * @typedef {{proposal_id: string, proposal: Proposal}} OpenProposal
  * @typedef {{proposals: OpenProposal[], next_cursor: number | null}} OpenProposalList
  * @typedef {object} Status
  * @property {string} explanation
+ * @property {string} node_id
+ * @property {string} phase
+ * @property {{consenting_weight: number, required_weight: number, missing_node_ids: string[]}} [upgrade]
  * @property {number} reachable_weight
  * @property {number} total_weight
  * @property {{name: string, required_weight: number, missing_weight: number}[]} thresholds
@@ -44,10 +36,11 @@
 const API_URL = new URL("../../v1/", import.meta.url);
 /** Longer than a failing read barrier takes. It ends with the headers, so a large body may take longer. */
 const ANSWER_TIMEOUT_MS = 4000;
+/** A node waits this long for the empty block that makes its head recent. */
+const BLOCK_WAIT_MS = 7000;
 const BODY_TIMEOUT_MS = 60_000;
 const NEWEST = Number.MAX_SAFE_INTEGER;
 const MAX_SCHEDULE_COUNT = 512;
-const MAX_SCHEDULED_VERSION_COUNT = 100;
 const MAX_CACHED_EPOCH_COUNT = 32;
 const MAX_SKIPPED_PAGE_COUNT = 40;
 /** Omits every epoch transition from an answer. */
@@ -67,7 +60,7 @@ export function encodeQuery(parameters) {
 export async function fetchBlob(path, parameters = {}, options = {}) {
   const url = new URL(`${path}?${encodeQuery(parameters)}`, API_URL);
   const controller = new AbortController();
-  const timer = setTimeout(() => controller.abort(), ANSWER_TIMEOUT_MS);
+  const timer = setTimeout(() => controller.abort(), ANSWER_TIMEOUT_MS + (parameters.max_age_ms ? BLOCK_WAIT_MS : 0));
   const response = await fetch(url, {
     ...options,
     signal: AbortSignal.any([controller.signal, AbortSignal.timeout(BODY_TIMEOUT_MS)]),
@@ -103,6 +96,18 @@ async function fetchJson(path, parameters, options) {
   return JSON.parse(await (await fetchBlob(path, parameters, options)).text());
 }
 
+/** @param {object} body */
+function createPostOptions(body) {
+  // A browser sends this header across origins only after a preflight request, which a node refuses.
+  const headers = { "content-type": "application/json", "x-requested-with": "cirrane-explorer" };
+  return { method: "POST", headers, body: JSON.stringify(body) };
+}
+
+/** @type {import("../../verifier-js/src/reads/node-reader.js").FetchBytes} */
+export async function fetchProofBytes(path, parameters, body) {
+  return new Uint8Array(await (await fetchBlob(path, parameters, body && createPostOptions(body))).arrayBuffer());
+}
+
 /** @param {string} proposalId from the page's URL */
 function getProposalPath(proposalId) {
   if (!/^[0-9a-f]{64}$/.test(proposalId)) throw new Error("A proposal ID is 64 lowercase hex digits.");
@@ -113,7 +118,7 @@ function getProposalPath(proposalId) {
 export const fetchHead = () => fetchJson("head", WITHOUT_TRANSITIONS);
 /** @type {() => Promise<Status>} */
 export const fetchStatus = () => fetchJson("status");
-/** @type {(parameters: Parameters) => Promise<{versions: HistoryVersion[], next_index: number | null}>} */
+/** @type {(parameters: Parameters) => Promise<{versions: {status: import("../../verifier-js/src/reads/reader.js").VersionStatus}[]}>} */
 export const fetchHistory = (parameters) => fetchJson("history", parameters);
 /** @type {(parameters: Parameters) => Promise<OpenProposalList>} newest first */
 export const fetchOpenProposals = (parameters) =>
@@ -131,53 +136,11 @@ export async function fetchSchedules(keys) {
   const schedules = [];
   while (schedules.length < keys.length) {
     const part = keys.slice(schedules.length, schedules.length + MAX_SCHEDULE_COUNT);
-    const body = JSON.stringify(part.map(({ type, key }) => ({ type, key })));
-    // A browser sends this header across origins only after a preflight request, which a node refuses.
-    const headers = { "content-type": "application/json", "x-requested-with": "cirrane-explorer" };
-    const options = { method: "POST", headers, body };
-    schedules.push(...(await fetchJson("schedules", { in_force_version: "true" }, options)).schedules);
+    const page = await fetchJson("schedules", {}, createPostOptions(part.map(({ type, key }) => ({ type, key }))));
+    if (!(page.schedules?.length > 0)) throw new Error("The node's answer has no schedule.");
+    schedules.push(...page.schedules);
   }
   return schedules;
-}
-
-/**
- * @param {Parameters} parameters
- * @returns {Promise<{keys: (Key & {schedule?: Schedule})[], next_cursor: string | null}>}
- */
-export async function fetchKeys(parameters) {
-  const page = await fetchJson("keys", parameters);
-  const scheduledKeys = page.keys.filter((/** @type {Key} */ { latest }) => latest);
-  const laterSchedules = await fetchSchedules(scheduledKeys);
-  const schedules = await Promise.all(laterSchedules.map((later, index) => alignSchedule(scheduledKeys[index], later)));
-  schedules.forEach((schedule, index) => (scheduledKeys[index].schedule = schedule));
-  return page;
-}
-
-/**
- * Returns the schedule at the time of `item`. The history has the values and times of the missing versions.
- *
- * @param {Key} item
- * @param {Schedule} later lacks the versions that have come into force or been cancelled since `item` was read
- * @returns {Promise<Schedule>}
- */
-async function alignSchedule({ type, key, in_force, latest }, later) {
-  if (!latest?.effective_ms) return { versions: [], is_complete: true };
-  const inForceVersion = in_force?.version ?? 0;
-  /** @type {Schedule["versions"]} */
-  let versions = [{ ...latest, effective_ms: latest.effective_ms }];
-  if (later.versions.at(-1)?.version === latest.version) {
-    versions = later.versions.filter(({ version }) => version > inForceVersion);
-    if (!later.is_complete) return { versions, is_complete: false };
-    if (later.in_force_version === inForceVersion) return { versions, is_complete: true };
-  }
-  const missingCount = versions[0].version - inForceVersion - 1;
-  if (missingCount <= 0) return { versions, is_complete: true };
-  const limit = Math.min(missingCount, MAX_SCHEDULED_VERSION_COUNT);
-  const history = await fetchHistory({ type, key, before: versions[0].ledger_index, limit });
-  for (const each of history.versions) {
-    if (each.start_ms < versions[0].effective_ms) versions.unshift({ ...each, effective_ms: each.start_ms });
-  }
-  return { versions, is_complete: history.versions.length === missingCount };
 }
 
 /**
@@ -211,11 +174,11 @@ async function skipEmptyPages(cursor, fetchPage, splitPage) {
   }
 }
 
-/** @type {(parameters: Parameters) => ReturnType<typeof fetchKeys>} */
-export const searchKeys = (parameters) =>
+/** @type {(parameters: Parameters) => Promise<{keys: {type: string, key: string}[], next_cursor: string | null}>} */
+export const searchKeyNames = (parameters) =>
   skipEmptyPages(
     parameters.from,
-    (from) => fetchKeys({ ...parameters, from }),
+    (from) => fetchJson("keys", { ...parameters, from }),
     (page) => [page.keys, page.next_cursor],
   );
 /** @type {(parameters: Parameters) => Promise<OpenProposalList>} */

@@ -3,6 +3,7 @@ import { foldText, formatInteger, formatTime } from "./format.js";
 import { createTable } from "./table.js";
 
 /** @import { Proposal } from "./api.js" */
+/** @import { KeyState } from "../../verifier-js/src/values.js" */
 /** @typedef {{type: string, key: string, value: string, expected_version?: number}} Change */
 
 const MAX_SUMMARY_LENGTH = 80;
@@ -12,7 +13,7 @@ export const GOVERNANCE_TYPES = ["weight_change", "node_ban", "membership_change
 
 /**
  * Returns the version in force, or for a governance type the last decided one.
- * @param {import("./api.js").Key} item
+ * @param {KeyState} item
  */
 export function getShownVersion({ type, in_force, latest }) {
   return in_force ?? (GOVERNANCE_TYPES.includes(type) ? latest : null);
@@ -95,7 +96,7 @@ export function createGovernanceNote({ type, key }, { snapshot }) {
   if (type !== "weight_change") return createGroup(createLink("weights", {}, "Current nodes and thresholds"));
   const node = snapshot.nodes.find(({ node_id }) => node_id === key);
   return createNote(
-    node ? `The node's current weight is ${formatInteger(node.weight)}.` : "The current epoch has no such node.",
+    `${node ? `The node's current weight is ${formatInteger(node.weight)}` : "The current epoch has no such node"}, as reported.`,
   );
 }
 
@@ -108,6 +109,16 @@ export function createScheduleList(schedule) {
     ),
     !schedule.is_complete && createNote("Others may be missing here. The key's history has all."),
   );
+}
+
+/** @param {KeyState} state */
+export function createProvedScheduleList({ scheduled, is_schedule_complete }) {
+  const versions = scheduled.map((item) => ({
+    ...item,
+    value: item.value ?? "",
+    effective_ms: item.effective_ms ?? 0,
+  }));
+  return createScheduleList({ versions, is_complete: is_schedule_complete });
 }
 
 /** @param {Change[]} changes */

@@ -41,7 +41,10 @@ export function createEpochsPage(query, signal) {
         [
           "Decisions",
           ({ causes }) =>
-            createList(causes.map(createCauseLink), "No decision: an upgrade, or a node that lost its journal."),
+            createList(
+              causes.map(createCauseLink),
+              "No decision: an upgrade, or before rules version 4 a node that lost its journal.",
+            ),
           "wrapped",
         ],
         ["Started", ({ timeMs }) => formatTime(timeMs)],
@@ -86,9 +89,10 @@ async function loadRow({ closing_head, changes }, firstIndex) {
   const orderByKey = new Map(keys.map((key, index) => [key, index]));
   /** @param {Change} change */
   const getOrder = (change) => orderByKey.get(getSubject(change)) ?? keys.length;
+  const removedIds = new Set(changes.flatMap((change) => (change.kind === "remove_node" ? change.node_id : [])));
   const descriptions = changes
     .toSorted((a, b) => getOrder(a) - getOrder(b))
-    .map((change) => describeChange(change, previous, new Map(bans.map(({ key, value }) => [key, value]))));
+    .map((change) => describeChange(change, previous, removedIds, new Map(bans.map(({ key, value }) => [key, value]))));
   return { epoch: closing_head.epoch + 1, timeMs: closing_head.timestamp_ms, causes, descriptions };
 }
 
@@ -131,16 +135,17 @@ function createList(items, emptyText) {
 /**
  * @param {Change} change
  * @param {EpochResponse} previous
+ * @param {Set<string>} removedIds a node that is put under one of these is another one
  * @param {Map<string, string>} banReasonByNodeId
  */
-function describeChange(change, { snapshot }, banReasonByNodeId) {
+function describeChange(change, { snapshot }, removedIds, banReasonByNodeId) {
   const oldNode = "node_id" in change ? snapshot.nodes.find(({ node_id }) => node_id === change.node_id) : undefined;
   const oldWeight = formatInteger(oldNode?.weight ?? 0);
   switch (change.kind) {
     case "set_weight":
       return `${change.node_id}: weight from ${oldWeight} to ${formatInteger(change.weight)}`;
     case "put_node":
-      return `${change.node_id}: ${oldNode ? describeNodeUpdate(oldNode, change) : `added for ${change.member_id}, with weight ${formatInteger(change.weight)}`}`;
+      return `${change.node_id}: ${oldNode && !removedIds.has(change.node_id) ? describeNodeUpdate(oldNode, change) : `added for ${change.member_id}, with weight ${formatInteger(change.weight)}`}`;
     case "remove_node": {
       const reason = banReasonByNodeId.get(change.node_id);
       const cause = reason ? ["banned for ", createValueSummary(reason)] : ["removed"];

@@ -1,8 +1,8 @@
-import { fetchEpoch, fetchHistory, fetchKeys, fetchOpenProposals } from "./api.js";
+import { fetchEpoch, fetchOpenProposals } from "./api.js";
 import {
   createChangeMatcher,
   createGovernanceNote,
-  createScheduleList,
+  createProvedScheduleList,
   createValueBlock,
   createValueSummary,
   getShownVersion,
@@ -13,6 +13,7 @@ import {
   createBadge,
   createControls,
   createElement,
+  createErrorAlert,
   createFields,
   createHeading,
   createLink,
@@ -23,10 +24,12 @@ import {
 import { createPager } from "./form.js";
 import { formatTime } from "./format.js";
 import { createOpenProposalTable } from "./listings.js";
+import { createProofNote, readProved } from "./proved.js";
 import { createTable } from "./table.js";
 import { createLiveRegion } from "./view.js";
 
-/** @import { HistoryVersion } from "./api.js" */
+/** @import { HistoryVersion } from "../../verifier-js/src/reads/reader.js" */
+/** @import { KeyState } from "../../verifier-js/src/values.js" */
 
 const PAGE_SIZE = 50;
 const MAX_CHART_COUNT = 4;
@@ -38,40 +41,28 @@ export function createKeyPage(query, signal) {
   const pager = createPager("key", query);
 
   async function render() {
-    const [{ versions, next_index }, openList] = await Promise.all([
-      fetchHistory({ type, key, before: pager.cursor, limit: PAGE_SIZE }),
+    const [answer, openList] = await Promise.all([
+      readProved("readStates", [{ type, key }]),
       fetchOpenProposals({ type, key, limit: PAGE_SIZE }),
     ]);
-    const { shown, schedule } =
-      (pager.cursor === undefined && deriveKeyState(versions, next_index === null, isGovernance)) ||
-      (await fetchKeyState(type, key, versions));
+    const [state] = answer.states;
+    // A node that has pruned the entries still proves the value in force.
+    const history = await readHistoryPage(state, answer.time_ms, pager.cursor).catch(createErrorAlert);
+    const versions = history instanceof HTMLElement ? [] : history.versions;
     const openProposals = openList.proposals.filter(
       (open) => !versions.some(({ proposal_id }) => proposal_id === open.proposal_id),
     );
-    const table = createTable(
-      versions,
-      [
-        ["Index", ({ proposal_id, ledger_index }) => createLink("proposal", { id: proposal_id }, ledger_index)],
-        ["Value", ({ value }) => createValueSummary(value), "wrapped"],
-        ["Status", ({ status }) => createBadge(isGovernance ? "passed" : status)],
-        isGovernance ? ["Decided", ({ start_ms }) => formatTime(start_ms)] : ["In force", describePeriod, "wrapped"],
-        ["Member", ({ member_id }) => member_id],
-        ["Rationale", ({ rationale }) => createProse(rationale), "wrapped"],
-      ],
-      ({ ledger_index }) => ledger_index,
-    );
+    const shown = state && getShownVersion(state);
     const fields = {
       Type: type,
-      [isGovernance ? "Last decided" : "Value in force"]: shown ? createValueBlock(shown.value) : "None",
+      [isGovernance ? "Last decided" : "Value in force"]: shown ? createValueBlock(shown.value ?? "") : "None",
       Version: shown?.version,
-      Scheduled: createScheduleList(schedule),
+      Scheduled: state && createProvedScheduleList(state),
     };
-    // A line would claim that a governance value held until the next one.
-    const charts = isGovernance ? [] : createCharts(versions);
-    const isPartial = pager.cursor !== undefined || next_index !== null;
     return [
       createSection(
         "Now",
+        createProofNote(answer, state ? "This value and schedule" : "That no passed proposal has set this key"),
         createFields(fields),
         isGovernance && createGovernanceNote({ type, key }, await fetchEpoch("current")),
       ),
@@ -84,14 +75,39 @@ export function createKeyPage(query, signal) {
         ),
       createSection(
         "History, newest first",
-        createElement("div", { className: "columns" }, ...charts),
-        charts.length > 0 &&
-          isPartial &&
-          createNote(`The chart has only the ${versions.length} versions of this page.`),
-        table,
-        pager.createControls(versions.length, next_index),
+        ...(history instanceof HTMLElement
+          ? [history]
+          : [
+              createProofNote(answer, "These versions, and that none between them is omitted,"),
+              ...createHistory(history),
+            ]),
         createControls(createLink("search", { type, key }, "All proposals for this key, whatever their outcome")),
       ),
+    ];
+  }
+
+  /** @param {Awaited<ReturnType<typeof readHistoryPage>>} history */
+  function createHistory({ versions, next_version }) {
+    const table = createTable(
+      versions,
+      [
+        ["Index", ({ proposal_id, ledger_index }) => createLink("proposal", { id: proposal_id }, ledger_index)],
+        ["Value", ({ value }) => createValueSummary(value), "wrapped"],
+        ["Status", ({ status }) => createBadge(isGovernance ? "passed" : status)],
+        isGovernance ? ["Decided", ({ start_ms }) => formatTime(start_ms)] : ["In force", describePeriod, "wrapped"],
+        ["Member", ({ member_id }) => member_id],
+        ["Rationale", ({ rationale }) => createProse(rationale), "wrapped"],
+      ],
+      ({ ledger_index }) => ledger_index,
+    );
+    // A line would claim that a governance value held until the next one.
+    const charts = isGovernance ? [] : createCharts(versions);
+    const isPartial = pager.cursor !== undefined || next_version !== null;
+    return [
+      createElement("div", { className: "columns" }, ...charts),
+      charts.length > 0 && isPartial && createNote(`The chart has only the ${versions.length} versions of this page.`),
+      table,
+      pager.createControls(versions.length, next_version),
     ];
   }
 
@@ -99,39 +115,14 @@ export function createKeyPage(query, signal) {
 }
 
 /**
- * Returns the value and the schedule at the time of `versions`, or undefined if they need a further page.
- *
- * @param {HistoryVersion[]} versions the first page of the history
- * @param {boolean} isLastPage
- * @param {boolean} isGovernance
+ * @param {KeyState | undefined} state
+ * @param {number} timeMs that of the head of `state`
+ * @param {string | number | undefined} cursor the last version of the previous page
  */
-function deriveKeyState(versions, isLastPage, isGovernance) {
-  const shown = versions.find(({ status }) => isGovernance || status === "in_force");
-  if (!shown && !isLastPage) return undefined;
-  const scheduledVersions = versions
-    .filter(({ status }) => status === "scheduled")
-    .map((version) => ({ ...version, effective_ms: version.start_ms }));
-  return { shown, schedule: { versions: scheduledVersions.reverse(), is_complete: true } };
-}
-
-/**
- * Reads the value and the schedule. Fails if they outdate a status in `versions`; the next update reads both again.
- *
- * @param {string} type
- * @param {string} key
- * @param {HistoryVersion[]} versions a page of the history that was read earlier
- */
-async function fetchKeyState(type, key, versions) {
-  const item = (await fetchKeys({ type, prefix: key, limit: 1 })).keys.find((each) => each.key === key);
-  const inForceVersion = item?.in_force?.version ?? 0;
-  /** @param {HistoryVersion} row */
-  const isOutdated = ({ status, version, start_ms }) =>
-    status === "scheduled"
-      ? version <= inForceVersion ||
-        item?.schedule?.versions.some((later) => later.version > version && later.effective_ms <= start_ms)
-      : status === "in_force" && version < inForceVersion;
-  if (versions.some(isOutdated)) throw new Error("The key changed between two requests.");
-  return { shown: item && getShownVersion(item), schedule: item?.schedule };
+async function readHistoryPage(state, timeMs, cursor) {
+  if (cursor !== undefined && !Number.isInteger(cursor)) throw new Error("This page's address is malformed.");
+  if (!state) return { versions: [], next_version: null };
+  return readProved("readVersions", state, timeMs, PAGE_SIZE, Number(cursor ?? Infinity));
 }
 
 /** @param {HistoryVersion} version */

@@ -1,8 +1,8 @@
-import { fetchEpoch, searchKeys } from "./api.js";
+import { fetchEpoch } from "./api.js";
 import {
   createGovernanceNote,
   createKeyLink,
-  createScheduleList,
+  createProvedScheduleList,
   createValueSummary,
   getShownVersion,
   GOVERNANCE_TYPES,
@@ -10,8 +10,11 @@ import {
 import { createGroup, createHeading, createNote, createSection } from "./dom.js";
 import { createPager, createQueryForm } from "./form.js";
 import { formatTime } from "./format.js";
+import { readKeyPage } from "./proved.js";
 import { createTable } from "./table.js";
 import { createLiveRegion } from "./view.js";
+
+/** @import { KeyState } from "../../verifier-js/src/values.js" */
 
 const PAGE_SIZE = 50;
 
@@ -20,13 +23,13 @@ export function createKeysPage(query, signal) {
   const pager = createPager("keys", query);
 
   async function render() {
-    const parameters = { contains: query.get("part") ?? "", type: query.get("type") ?? "" };
-    const { keys, next_cursor } = await searchKeys({ ...parameters, from: pager.cursor, limit: PAGE_SIZE });
+    const filter = { part: query.get("part") ?? "", type: query.get("type") ?? "" };
+    const { keys, nextCursor, note } = await readKeyPage({ ...filter, cursor: pager.cursor, limit: PAGE_SIZE });
     const table =
-      keys.length === 0 && next_cursor !== null
+      keys.length === 0 && nextCursor !== null
         ? createNote("No match yet. The next page searches further.")
         : await createKeyTable(keys);
-    return [createSection("Values", table, pager.createControls(keys.length, next_cursor))];
+    return [createSection("Values", note, table, pager.createControls(keys.length, nextCursor))];
   }
 
   const region = createLiveRegion(signal, render);
@@ -38,15 +41,15 @@ export function createKeysPage(query, signal) {
   return [createHeading("Keys"), createQueryForm("keys", query, fields, region.refresh), region.element];
 }
 
-/** @param {Awaited<ReturnType<typeof searchKeys>>["keys"]} keys */
+/** @param {KeyState[]} keys */
 export async function createKeyTable(keys) {
   const currentEpoch = keys.some(({ type }) => GOVERNANCE_TYPES.includes(type)) && (await fetchEpoch("current"));
 
-  /** @param {import("./api.js").Key} item */
+  /** @param {KeyState} item */
   function describeValue(item) {
     const shown = getShownVersion(item);
     if (!shown) return "Not in force yet";
-    const summary = createValueSummary(shown.value);
+    const summary = createValueSummary(shown.value ?? "");
     return currentEpoch && GOVERNANCE_TYPES.includes(item.type)
       ? createGroup("Last decided: ", summary, createGovernanceNote(item, currentEpoch))
       : summary;
@@ -57,14 +60,14 @@ export async function createKeyTable(keys) {
     [
       ["Key", createKeyLink, "wrapped"],
       ["Value", describeValue, "wrapped"],
-      ["Scheduled", ({ schedule }) => createScheduleList(schedule), "wrapped"],
+      ["Scheduled", createProvedScheduleList, "wrapped"],
       ["Type", ({ type }) => type],
       ["Version", (item) => getShownVersion(item)?.version, "numeric"],
       [
         "Decided",
         (item) => {
           const changedMs = getShownVersion(item)?.changed_ms;
-          return changedMs && formatTime(changedMs);
+          return changedMs ? formatTime(changedMs) : undefined;
         },
       ],
     ],

@@ -113,6 +113,8 @@ export function createEntryLink(entry) {
       return createLink("proposal", { id: entry.proposal_id }, entry.index);
     case "offense":
       return createLink("evidence", { pages: `[${entry.index + 1}]` }, entry.index);
+    case "conflict":
+      return createLink("evidence", { kind: "conflict", pages: `[${entry.index + 1}]` }, entry.index);
     case "epoch_change":
       return createLink("epochs", { pages: `[${entry.epoch + 1}]` }, entry.index);
   }

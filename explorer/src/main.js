@@ -9,6 +9,7 @@ import { createOpenPage } from "./open-page.js";
 import { switchPosition } from "./position.js";
 import { createProposalPage } from "./proposal-page.js";
 import { createLookupPage, createSearchPage } from "./search-page.js";
+import { createTrustPage } from "./trust-page.js";
 import { createVerifyPage } from "./verify-page.js";
 import { createWeightsPage } from "./weights-page.js";
 
@@ -32,6 +33,7 @@ const PAGES = new Map([
   ["epochs", createEpochsPage],
   ["evidence", createEvidencePage],
   ["verify", createVerifyPage],
+  ["trust", createTrustPage],
 ]);
 
 const main = /** @type {HTMLElement} */ (document.querySelector("main"));

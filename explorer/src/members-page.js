@@ -78,7 +78,7 @@ async function countBallots(period, maxPageCount) {
   for (let pageCount = 0; pageCount < maxPageCount && before !== null; pageCount++) {
     const page = await fetchEntries({ ...period, kind: "decision", ballots: "true", before, limit: PAGE_SIZE });
     for (const { entry, ballots } of page.entries) {
-      const { nodes } = (await fetchEpoch(entry.epoch)).snapshot;
+      const { nodes } = (await fetchEpoch("weight_epoch" in entry ? entry.weight_epoch : entry.epoch)).snapshot;
       /** @type {Map<string, Record<string, number>>} */
       const weightsByMember = new Map();
       nodes.forEach(({ member_id: memberId, weight }, index) => {

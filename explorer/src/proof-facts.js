@@ -25,6 +25,7 @@ export function describeProof(result) {
       Effective: result.effective && formatTime(Date.parse(result.effective)),
       "Ledger index": result.ledger_index,
       Epoch: result.epoch,
+      "Weights of epoch": result.weight_epoch !== result.epoch && result.weight_epoch,
       "Proved against": `The head of ${formatTime(Date.parse(result.head_time))}, with ${formatInteger(result.head_ledger_size)} entries`,
     };
     const voteTable = createVoteTable("not in this file");
@@ -62,7 +63,12 @@ export function describeProof(result) {
         .map((each) => `${each.node_id} (${each.offense_kind} in epoch ${each.offense_epoch})`)
         .join(", ") ||
         "None"),
+    "Conflicts without blame":
+      result.kind === "entries" &&
+      result.conflicts
+        ?.map((each) => `${each.node_id} (${each.conflict_kind} in epoch ${each.conflict_epoch}, ${each.cause})`)
+        .join(", "),
   };
-  const name = { epoch_chain: "head", consistency: "consistency proof", entries: "page of entries" }[result.kind];
+  const name = { epoch_chain: "head", consistency: "consistency proof", entries: "proof of entries" }[result.kind];
   return [`Valid ${name}.`, createFields(fields)];
 }

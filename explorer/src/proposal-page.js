@@ -140,7 +140,7 @@ function createSummary(proposalId, { tally, receipt, open_ballots }, types) {
         Effective: proposal.effective_ms && formatTime(proposal.effective_ms),
         Deadline: formatTime(proposal.deadline_ms),
         Decided: receipt && formatTime(receipt.entry.timestamp_ms),
-        Epoch: createLink("weights", { epoch: tally.epoch }, tally.epoch),
+        "Weights of epoch": createLink("weights", { epoch: tally.epoch }, tally.epoch),
         "Ledger index": receipt?.entry.index,
         "Key version": tally.outcome === "passed" && "key" in proposal && receipt?.entry.key_version,
         ID: createCode(proposalId),

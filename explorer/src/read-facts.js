@@ -1,10 +1,15 @@
 import { createValueBlock } from "./changes.js";
-import { createFields, createNote } from "./dom.js";
-import { formatTime } from "./format.js";
+import { createBadge, createFields, createGroup } from "./dom.js";
 import { createTable } from "./table.js";
 
 /** @typedef {Extract<import("./proof-facts.js").Result, {kind: "value" | "keys" | "history"}>} ProvedRead */
-/** @typedef {{type: string, key: string, version?: number, content: string | HTMLElement}} Row */
+
+/** @type {Record<string, string>} */
+const ABSENCE_BY_STATUS = {
+  absent: "None: no passed proposal has set this key",
+  not_yet_in_force: "None: each version starts later",
+  overridden: "None: a decision under another key has changed or removed the setting",
+};
 
 /**
  * Like `describeProof`, for a proved value, list of keys or history.
@@ -13,39 +18,54 @@ import { createTable } from "./table.js";
  * @returns {[summary: string, ...facts: HTMLElement[]]}
  */
 export function describeRead(result) {
-  /** @type {Row[]} */
-  const rows =
-    result.kind === "history"
-      ? result.versions.map(({ version, value }) => ({ ...result.query, version, content: createValueBlock(value) }))
-      : result.keys.map(({ type, key, status, in_force }) => ({
-          type,
-          key,
-          version: in_force?.version,
-          content: in_force
-            ? createValueBlock(in_force.value ?? "")
-            : status === "unknown"
-              ? "Unknown; see the key's history"
-              : "Not yet in force",
-        }));
-  /** @type {import("./table.js").Column<Row>[]} */
-  const columns = [
-    ["Type", ({ type }) => type],
-    ["Key", ({ key }) => key, "wrapped"],
-    ["Version", ({ version }) => version, "numeric"],
-    ["Value", ({ content }) => content, "wrapped"],
-  ];
-  const hasNextPage = result.kind === "history" ? result.next_version : result.kind === "keys" && result.next_key;
-  const fields = {
-    Query: createValueBlock(JSON.stringify(result.query)),
-    "In force at": result.kind !== "history" && formatTime(result.time_ms),
-    "Proved against": `The head of ${formatTime(Date.parse(result.head_time))}`,
-    "Further pages": hasNextPage && "Yes",
-  };
-  return [
-    `Valid proof of ${{ value: "a value", keys: "a list of keys", history: "a key's history" }[result.kind]}.`,
-    createFields(fields),
-    rows.length > 0
-      ? createTable(rows, columns, ({ type, key, version }) => `${type} ${key} ${version}`)
-      : createNote("No key matches the query."),
-  ];
+  const times = { At: result.at, "Proved against": `The head of ${result.head_time}, whose age is not judged` };
+  if (result.kind === "value") {
+    const { type, key, status, value, version } = result;
+    const shown = typeof value === "string" ? createValueBlock(value) : ABSENCE_BY_STATUS[status];
+    return [
+      "Valid proof of a value.",
+      createFields({ Type: type, Key: key, "In force": shown, Version: version, ...times }),
+    ];
+  }
+  if (result.kind === "history") {
+    const table = createTable(
+      result.entries.toReversed(),
+      [
+        ["Version", ({ version }) => version, "numeric"],
+        ["Value", ({ value }) => createValueBlock(value), "wrapped"],
+        ["Status", ({ status }) => createBadge(status)],
+        ["From", ({ effective, time }) => effective ?? time],
+        ["Member", ({ member_id }) => member_id],
+      ],
+      ({ version }) => version,
+      "No passed proposal has set this key.",
+    );
+    return [
+      "Valid proof of a key's whole history.",
+      createFields({ Type: result.type, Key: result.key, ...times }),
+      table,
+    ];
+  }
+  const table = createTable(
+    result.keys,
+    [
+      ["Type", ({ type }) => type],
+      ["Key", ({ key }) => key, "wrapped"],
+      ["Version", ({ version }) => version, "numeric"],
+      ["In force", ({ value }) => (value === null ? "None" : createValueBlock(value)), "wrapped"],
+      [
+        "Scheduled",
+        ({ scheduled = [], may_have_others }) =>
+          createGroup(
+            ...scheduled.map(({ value, effective }) => createGroup(createValueBlock(value ?? ""), `from ${effective}`)),
+            may_have_others && "Others may be missing here.",
+          ),
+        "wrapped",
+      ],
+    ],
+    ({ type, key }) => `${type} ${key}`,
+    "No key matches.",
+  );
+  const fields = { Type: result.type ?? "All", Prefix: result.prefix, ...times };
+  return ["Valid proof of a complete list of keys.", createFields(fields), table];
 }

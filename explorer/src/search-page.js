@@ -1,10 +1,11 @@
-import { fetchEntries, fetchEpoch, fetchOpenProposals, searchEntries, searchKeys, searchOpenProposals } from "./api.js";
+import { fetchEntries, fetchEpoch, fetchOpenProposals, searchEntries, searchOpenProposals } from "./api.js";
 import { createChangeMatcher, listChanges } from "./changes.js";
 import { createControls, createHeading, createLink, createSection } from "./dom.js";
 import { createPager, createQueryForm, PERIOD_FIELDS, readPeriod } from "./form.js";
 import { foldText } from "./format.js";
 import { createKeyTable } from "./keys-page.js";
 import { createEntryTable, createOpenProposalTable } from "./listings.js";
+import { readKeyPage } from "./proved.js";
 import { createLiveRegion } from "./view.js";
 
 const PAGE_SIZE = 50;
@@ -81,7 +82,7 @@ export function createLookupPage(query, signal) {
   async function render() {
     const [{ snapshot }, keyList, openList, openById, decidedById, atIndex, failedLists] = await Promise.all([
       fetchEpoch("current"),
-      searchKeys({ contains: text, limit: LOOKUP_ROW_COUNT }),
+      readKeyPage({ type: "", part: text, limit: LOOKUP_ROW_COUNT }),
       searchOpenProposals({ key_contains: text, limit: LOOKUP_ROW_COUNT }),
       idPrefix && fetchOpenProposals({ id_prefix: idPrefix }),
       idPrefix && fetchEntries({ id_prefix: idPrefix }),
@@ -118,9 +119,10 @@ export function createLookupPage(query, signal) {
         ),
       createSection(
         "Keys",
-        (keyList.keys.length > 0 || keyList.next_cursor === null) && (await createKeyTable(keyList.keys)),
+        keyList.note,
+        (keyList.keys.length > 0 || keyList.nextCursor === null) && (await createKeyTable(keyList.keys)),
         createControls(
-          keyList.next_cursor !== null && createLink("keys", { part: text }, "Search further keys"),
+          keyList.nextCursor !== null && createLink("keys", { part: text }, "Search further keys"),
           createLink("search", { key: text }, "Decisions on exactly this key"),
         ),
       ),

@@ -1,4 +1,5 @@
 /** @import { Request, Response } from "./verify-worker.js" */
+/** @import { ReadRequest } from "./worker-reads.js" */
 
 // The worker loads with the explorer, so that verifying local files needs no further answer from the node.
 let current = startWorker();
@@ -10,13 +11,16 @@ function startWorker() {
   return { worker, loadFailure };
 }
 
+/** @type {(request: Request) => Promise<Response>} */
+export const verifyInWorker = callWorker;
+
 /**
  * Rejects if the worker's code could not be loaded. The next call then uses a new worker.
  *
- * @param {Request} request
- * @returns {Promise<Response>}
+ * @param {Request | ReadRequest} request
+ * @returns {Promise<any>}
  */
-export async function verifyInWorker(request) {
+export async function callWorker(request) {
   const { worker, loadFailure } = current;
   const { port1, port2 } = new MessageChannel();
   worker.postMessage(request, [port2]);
@@ -24,6 +28,7 @@ export async function verifyInWorker(request) {
     loadFailure,
     new Promise((resolve) => (port1.onmessage = (event) => resolve(event.data))),
   ]);
+  port1.close();
   if (response) return response;
   worker.terminate();
   if (current.worker === worker) current = startWorker();

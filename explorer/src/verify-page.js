@@ -11,6 +11,7 @@ import {
   createSection,
 } from "./dom.js";
 import { describeProof } from "./proof-facts.js";
+import { findHashProblem, loadTrust, normalizeHash } from "./trust.js";
 import { verifyInWorker } from "./verifier.js";
 import { POLL_INTERVAL_MS } from "./view.js";
 
@@ -59,12 +60,13 @@ export function createVerifyPage(query, signal) {
   let chosenProofs;
   /** @type {LoadedFile | undefined} */
   let genesis;
+  const trust = loadTrust();
   let runCount = 0;
   let retryTimer = 0;
   const output = createElement("div", { ariaLive: "polite" });
   const hashInput = createElement("input", {
     className: "hash-input",
-    value: enteredHash,
+    value: enteredHash || trust.ledgerId,
     spellcheck: false,
     placeholder: "64 hex digits",
   });
@@ -94,7 +96,7 @@ export function createVerifyPage(query, signal) {
     const runNumber = ++runCount;
     clearTimeout(retryTimer);
     enteredHash = hashInput.value;
-    const ledgerId = enteredHash.replace(/\s/g, "").toLowerCase();
+    const ledgerId = normalizeHash(enteredHash);
     const problem = findInputProblem(ledgerId, chosenProofs?.length ?? (proposalId ? 1 : 0));
     output.replaceChildren(createAlert("open", problem ?? "Verifying…"));
     if (!problem) showVerdicts(ledgerId, runNumber);
@@ -114,7 +116,7 @@ export function createVerifyPage(query, signal) {
       const results = [];
       for (const { name, bytes } of proofs) {
         const response = await bytes.then(
-          (proofBytes) => verifyInWorker({ ledgerId, genesisBytes, proofBytes }),
+          (proofBytes) => verifyInWorker({ ledgerId, genesisBytes, trust, proofBytes }),
           describeReadFailure,
         );
         if (runNumber !== runCount) return;
@@ -125,9 +127,16 @@ export function createVerifyPage(query, signal) {
         results.filter(({ response }) => response.status === "valid").map(({ bytes }) => bytes),
       );
       for (const result of results.filter(({ response }) => response.status === "incomplete")) {
-        result.response = await verifyInWorker({ ledgerId, genesisBytes, proofBytes: await result.bytes, otherFiles });
+        result.response = await verifyInWorker({
+          ledgerId,
+          genesisBytes,
+          trust,
+          proofBytes: await result.bytes,
+          otherFiles,
+        });
       }
       if (runNumber !== runCount) return;
+      if (!chosenProofs && proposalId) results[0].response = requireProposal(results[0].response, proposalId);
       output.replaceChildren(createResults(results));
       output.querySelector(".alert")?.scrollIntoView({ block: "nearest" });
     } catch (error) {
@@ -179,6 +188,11 @@ export function createVerifyPage(query, signal) {
         removeButton,
       ),
       createNote(
+        trust.head
+          ? `Proofs of the Trust page's ledger start at the trusted head ${trust.head.name}.`
+          : "Proofs start at the genesis. The Trust page takes a trusted head.",
+      ),
+      createNote(
         "Files stay in this browser. This page's code comes from the node: if you do not trust its operator, use a command-line verifier.",
       ),
     ),
@@ -191,11 +205,24 @@ export function createVerifyPage(query, signal) {
  * @param {number} fileCount
  */
 function findInputProblem(ledgerId, fileCount) {
-  if (ledgerId === "") return "Enter the genesis hash: 64 hex digits.";
-  if (/[^0-9a-f]/.test(ledgerId)) return "The genesis hash may hold only the digits 0 to 9 and the letters a to f.";
-  if (ledgerId.length !== 64) return `The genesis hash has ${ledgerId.length} digits, and needs 64.`;
+  const hashProblem = findHashProblem(ledgerId);
+  if (hashProblem) return hashProblem;
   if (fileCount > MAX_FILE_COUNT) return `Choose at most ${MAX_FILE_COUNT} files at once.`;
   return fileCount === 0 ? "Choose or drop a proof file." : undefined;
+}
+
+/**
+ * A node can answer with the valid proof of something else.
+ *
+ * @param {Response} response
+ * @param {string} proposalId
+ * @returns {Response}
+ */
+function requireProposal(response, proposalId) {
+  return response.status !== "valid" ||
+    (response.result.kind === "receipt" && response.result.proposal_id === proposalId)
+    ? response
+    : { status: "invalid", summary: "Invalid: the node sent another proof than this proposal's receipt." };
 }
 
 /**

@@ -6,9 +6,11 @@ import {
   VerificationError,
   verifyProof,
 } from "../../verifier-js/src/index.js";
+import { handleRead } from "./worker-reads.js";
+import { applyTrust } from "./worker-trust.js";
 
 /**
- * @typedef {{ledgerId: string, genesisBytes: Uint8Array, proofBytes: Uint8Array, otherFiles?: Uint8Array[]}} Request
+ * @typedef {{ledgerId: string, genesisBytes: Uint8Array, trust: import("./trust.js").Trust, proofBytes: Uint8Array, otherFiles?: Uint8Array[]}} Request
  * @typedef {{status: "invalid" | "unverified" | "incomplete", summary: string, detail?: string}} Refusal
  * @typedef {{status: "valid", result: ReturnType<typeof verifyProof>} | Refusal} Response
  */
@@ -17,17 +19,19 @@ import {
  * @param {Request} request
  * @returns {Response}
  */
-function handleRequest({ ledgerId, genesisBytes, proofBytes, otherFiles = [] }) {
+function handleRequest({ ledgerId, genesisBytes, trust, proofBytes, otherFiles = [] }) {
   let summary = "Not verified: the genesis file cannot be read.";
   try {
     const genesis = parseGenesis(genesisBytes);
     // The message omits the genesis's own hash: copying it into the form would defeat the comparison.
     if (genesis.ledgerId !== ledgerId)
       return { status: "unverified", summary: "Not verified: the genesis does not have the hash that you entered." };
+    summary = "Not verified: the trusted head cannot be used.";
+    const start = applyTrust(genesis, trust);
     summary = "Not verified: this file is not a complete proof that this page can read.";
     return {
       status: "valid",
-      result: verifyProof(genesis, proofBytes, undefined, undefined, findTransitions(otherFiles)),
+      result: verifyProof(start, proofBytes, undefined, undefined, findTransitions(otherFiles)),
     };
   } catch (error) {
     const detail = /** @type {Error} */ (error).message;
@@ -38,6 +42,12 @@ function handleRequest({ ledgerId, genesisBytes, proofBytes, otherFiles = [] }) 
         status: "incomplete",
         summary:
           "Not verified: drop this head together with a receipt or a newly saved head of its epoch or a later one.",
+      };
+    if (error instanceof MissingProofError && detail.includes("before the trusted epoch"))
+      return {
+        status: "unverified",
+        summary: "Not verified: this file rests on keys from before your trusted head.",
+        detail,
       };
     if (!(error instanceof VerificationError)) return { status: "unverified", summary, detail };
     // The first check of any proof compares its first head with the genesis.
@@ -66,4 +76,5 @@ function findTransitions(files) {
     .sort((a, b) => b.length - a.length)[0];
 }
 
-self.onmessage = ({ data, ports }) => ports[0].postMessage(handleRequest(data));
+self.onmessage = async ({ data, ports }) =>
+  ports[0].postMessage("method" in data ? await handleRead(data) : handleRequest(data));

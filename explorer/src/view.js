@@ -82,7 +82,9 @@ export function createLiveRegion(
 
   /** @param {string} cause */
   const describeStaleness = (cause) =>
-    updateTimeMs === undefined ? cause : `Not current: this is the state of ${formatTime(updateTimeMs)}. ${cause}`;
+    updateTimeMs === undefined
+      ? cause
+      : `Not current: this is what ${location.host} reported at ${formatTime(updateTimeMs)}. ${cause}`;
 
   async function refresh() {
     clearTimeout(timer);
@@ -99,8 +101,10 @@ export function createLiveRegion(
         updateTimeMs = startTimeMs;
         content.update(...result);
         if (isFirst) queueMicrotask(() => dispatchEvent(new Event(CONTENT_EVENT)));
-        if (isFinal) return freshness.update();
-        freshness.update(createElement("p", { className: "note freshness" }, `Updated ${formatTime(updateTimeMs)}`));
+        const source = `Only reported by ${location.host}, unless marked as proved.`;
+        const text = isFinal ? source : `${source} Updated ${formatTime(updateTimeMs)}`;
+        freshness.update(createElement("p", { className: "note freshness" }, text));
+        if (isFinal) return;
       }
     }
     timer = window.setTimeout(refresh, intervalMs);

@@ -7,6 +7,7 @@ import {
   createFields,
   createHeading,
   createLink,
+  createNote,
   createSection,
 } from "./dom.js";
 import { formatPercent } from "./format.js";
@@ -20,6 +21,12 @@ import { createLiveRegion } from "./view.js";
 
 /** A status makes the node ask every peer. */
 const POLL_INTERVAL_MS = 4000;
+
+/** @type {Record<string, string>} */
+const DESCRIPTION_BY_PHASE = {
+  upgrading: "It casts no ballot until the ledger has upgraded to rules version 4.",
+  fencing: "It casts no ballot until a final block holds the fence of its start.",
+};
 
 /** @type {Column<Share>[]} */
 const SHARE_COLUMNS = [
@@ -114,8 +121,9 @@ function createGroupTable(title) {
 }
 
 /** @param {Status} status */
-function createStatusSections({ explanation, reachable_weight, total_weight, thresholds, missing_nodes }) {
-  const isBlocked = thresholds.some((threshold) => threshold.missing_weight > 0);
+function createStatusSections(status) {
+  const { explanation, node_id, phase, upgrade, reachable_weight, total_weight, thresholds, missing_nodes } = status;
+  const isBlocked = upgrade !== undefined || thresholds.some((threshold) => threshold.missing_weight > 0);
   const thresholdTable = createTable(
     thresholds,
     [
@@ -148,8 +156,19 @@ function createStatusSections({ explanation, reachable_weight, total_weight, thr
     createSection(
       `This node reaches ${formatPercent(reachable_weight, total_weight)} of the weight`,
       createAlert(isBlocked ? "missing" : "reachable", explanation),
+      createNote(`The phase of ${node_id} is ${phase}. ${DESCRIPTION_BY_PHASE[phase] ?? ""}`),
       thresholdTable,
     ),
+    upgrade &&
+      createSection(
+        "Upgrade to rules version 4",
+        createBar({ missing: upgrade.consenting_weight }, total_weight, upgrade.required_weight),
+        createFields({
+          "Consenting weight": upgrade.consenting_weight,
+          "Required weight": upgrade.required_weight,
+          "Without consent": upgrade.missing_node_ids.join(", "),
+        }),
+      ),
     missing_nodes.length > 0 && createSection(`Missing nodes: ${missing_nodes.length}`, missingTable),
   ];
 }

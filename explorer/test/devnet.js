@@ -5,7 +5,7 @@ import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
-const COMMAND_PATH = fileURLToPath(new URL("../../bin/cirrane", import.meta.url));
+export const COMMAND_PATH = fileURLToPath(new URL("../../bin/cirrane", import.meta.url));
 /** More nodes than a table shows at first. The total weight is 1,000. */
 const WEIGHTS = `node_id,member_id,weight,region
 node-a,alder,300,north
@@ -30,12 +30,16 @@ async function runCirrane(...commandArguments) {
   return JSON.parse(stdout);
 }
 
-/** Starts 17 node processes. CIRRANE_BASE_PORT replaces the default, a free range of ports. */
-export async function startDevnet() {
+/**
+ * Starts one process per row of `weights`. CIRRANE_BASE_PORT replaces the default, a free range of ports.
+ *
+ * @param {string} weights CSV that includes the member birch
+ */
+export async function startDevnet(weights = WEIGHTS) {
   const rootDirectory = mkdtempSync(join(tmpdir(), "explorer-"));
   const directory = join(rootDirectory, "net");
   const [weightsPath, policyPath] = ["weights.csv", "policy.yaml"].map((name) => join(rootDirectory, name));
-  writeFileSync(weightsPath, WEIGHTS);
+  writeFileSync(weightsPath, weights);
   writeFileSync(policyPath, POLICY);
   const portOptions = process.env.CIRRANE_BASE_PORT ? ["--base-port", process.env.CIRRANE_BASE_PORT] : [];
   await runCirrane(
@@ -72,6 +76,8 @@ export async function startDevnet() {
 
   return {
     url,
+    directory,
+    nodes,
     submitRows,
     /** @type {(type: string, key: string, value: string, ...options: string[]) => Promise<{proposal_id: string}>} */
     submitProposal: (type, key, value, ...options) =>
@@ -104,4 +110,21 @@ export async function startDevnet() {
       rmSync(rootDirectory, { recursive: true });
     },
   };
+}
+
+export const FOUR_EQUAL_WEIGHTS = `node_id,member_id,weight,region
+node-a,alder,10,north
+node-b,birch,10,north
+node-c,cedar,10,south
+node-d,elm,10,south
+`;
+
+/**
+ * @param {string} program
+ * @param {string[]} programArguments
+ * @returns {Promise<{exitCode: number, stdout: string, stderr: string}>}
+ */
+export async function runProgram(program, ...programArguments) {
+  const { code = 0, stdout, stderr } = await promisify(execFile)(program, programArguments).catch((error) => error);
+  return { exitCode: code, stdout, stderr };
 }

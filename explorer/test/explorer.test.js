@@ -2,13 +2,13 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer, request as sendRequest } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, afterEach, test } from "node:test";
 import { chromium } from "playwright-core";
-import { parseGenesis } from "../../verifier-js/src/index.js";
+import { parseGenesis, verifyProof } from "../../verifier-js/src/index.js";
 import { getVectorPath, readJsonVector, readVector } from "../../verifier-js/test/vectors.js";
 import { startDevnet } from "./devnet.js";
 
@@ -73,6 +73,12 @@ async function openVerifyPageWithVectorGenesis() {
   await openPage("verify");
   await page.getByLabel("Genesis file").setInputFiles(getVectorPath("genesis.json"));
   await page.getByLabel("Genesis hash").fill(readJsonVector("encodings.json").ledger_id);
+}
+
+async function openVerifyPageOfVersion4() {
+  await openPage("verify");
+  await page.getByLabel("Genesis file").setInputFiles(getVectorPath("version-4/genesis.json"));
+  await page.getByLabel("Genesis hash").fill(parseGenesis(readVector("version-4/genesis.json")).ledgerId);
 }
 
 let screenshotCount = 0;
@@ -277,15 +283,57 @@ test("lists an epoch change, and verifies a receipt across it", async () => {
 test("shows the answer of each proved read", async () => {
   await openPage("verify");
   await page.getByLabel("Genesis file").setInputFiles(getVectorPath("values/genesis.json"));
-  await page.getByLabel("Genesis hash").fill(parseGenesis(readVector("values/genesis.json")).ledgerId);
+  const genesis = parseGenesis(readVector("values/genesis.json"));
+  await page.getByLabel("Genesis hash").fill(genesis.ledgerId);
   for (const line of readVector("values/cases.jsonl").toString().trimEnd().split("\n")) {
-    const { description, answer, proof } = JSON.parse(line);
+    const { description, proof } = JSON.parse(line);
     const file = { name: "proof.json", mimeType: "application/json", buffer: Buffer.from(JSON.stringify(proof)) };
+    /** @type {any} */
+    const result = await Promise.resolve(genesis)
+      .then((start) => verifyProof(start, file.buffer))
+      .catch(() => undefined);
     await page.getByLabel("Drop a receipt").setInputFiles(file);
     const verdict = (await page.locator(".alert:not(.open)").textContent()) ?? "";
-    assert.match(verdict, answer ? /^Valid proof of/ : /^Invalid/, description);
-    const rows = answer?.filter((/** @type {string} */ row) => !row.startsWith("next ")) ?? [];
-    assert.equal(await page.locator("main tbody tr").count(), rows.length, description);
+    assert.match(verdict, result ? /^Valid proof of/ : /^Invalid/, description);
+    assert.equal(
+      await page.locator("main tbody tr").count(),
+      (result?.keys ?? result?.entries ?? []).length,
+      description,
+    );
+    if (result?.kind === "value")
+      assert.ok((await page.locator(".fields").innerText()).includes(result.value ?? "None"));
+  }
+});
+
+test("agrees with the vectors of rules version 4, and calls no conflict an offense", async () => {
+  await openVerifyPageOfVersion4();
+  for (const directory of ["valid", "invalid"]) {
+    for (const name of readdirSync(getVectorPath(`version-4/${directory}`))) {
+      await page.getByLabel("Drop a receipt").setInputFiles(getVectorPath(`version-4/${directory}/${name}`));
+      const verdict = (await page.locator(".alert:not(.open)").textContent()) ?? "";
+      assert.match(verdict, directory === "valid" ? /^Valid/ : /^Invalid/, name);
+      if (name.startsWith("conflict"))
+        assert.match(await page.locator(".fields").innerText(), /Offenders\s+None\s+Conflicts without blame\s+node/);
+    }
+  }
+});
+
+test("verifies a receipt from a trusted head, and gives no verdict on one that rests on retired keys", async (context) => {
+  context.after(() => page.evaluate(() => localStorage.clear()));
+  await openPage("trust");
+  await page.getByLabel("Genesis hash").fill(parseGenesis(readVector("version-4/genesis.json")).ledgerId);
+  await page.getByLabel("Trusted head").setInputFiles(getVectorPath("version-4/trusted/head-3.json"));
+  await page.getByLabel("Its snapshot").setInputFiles(getVectorPath("version-4/trusted/snapshot-3.json"));
+  await page.getByRole("button", { name: "Save" }).click();
+  await waitForText("Proofs start at the trusted head head-3.json");
+  await openVerifyPageOfVersion4();
+  for (const [name, verdict] of [
+    ["receipt-pinned", "Valid receipt"],
+    ["receipt-whole", "rests on keys from before your trusted head"],
+    ["receipt-old-head", "Invalid"],
+  ]) {
+    await page.getByLabel("Drop a receipt").setInputFiles(getVectorPath(`version-4/trusted/${name}.json`));
+    await page.locator(".alert", { hasText: verdict }).waitFor();
   }
 });
 
@@ -348,7 +396,8 @@ test("names the offenders of a page of entries, and does not call bare evidence 
   await waitForText("only their offense entry is a proof");
 });
 
-test("lists evidence, and downloads a proof that verifies", async () => {
+test("lists evidence of earlier rules, and downloads a proof that verifies", async (context) => {
+  context.after(() => page.unrouteAll());
   await openPage("evidence");
   await waitForText("No offense is recorded.");
   // The distributed node cannot be made to sign twice, so the list is answered with a test vector.
@@ -365,12 +414,56 @@ test("lists evidence, and downloads a proof that verifies", async () => {
   await page.route("**/v1/entries?kind=offense*", (route) =>
     route.fulfill({ json: { entries: [{ entry, evidence }], next_index: null } }),
   );
+  await page.route("**/v1/epochs/0?known_epoch=0", (route) =>
+    route.fulfill({ json: { snapshot: { rules_version: 3 }, transitions: [] } }),
+  );
   await page.reload();
   await findRow("double notarize").waitFor();
   const proofText = await downloadFile("Download");
   await openVerifyPageWithVectorGenesis();
   await dropFile(proofText);
   await waitForText("node-0003, node-0004");
+});
+
+for (const [kind, name, text] of [
+  ["offense", "offense-contradiction", /Offenders\s+node-\w+ \(conflicting_ballots/],
+  ["conflict", "conflict-fence", /Offenders\s+None\s+Conflicts without blame\s+node-\w+ .*fence/],
+]) {
+  test(`lists the ${kind} entries of rules version 4, and downloads a proof that verifies`, async (context) => {
+    context.after(() => page.unrouteAll());
+    await loadPage(`evidence?kind=${kind}`);
+    await waitForText(`No ${kind} is recorded.`);
+    const proof = readJsonVector(`version-4/valid/${name}.json`);
+    const entries = ["offense-contradiction", "conflict-fence"].map((each) =>
+      readJsonVector(`version-4/valid/${each}.json`),
+    );
+    await page.route("**/v1/entries?kind=*", (route) => route.fulfill({ json: { entries, next_index: null } }));
+    await page.route("**/v1/epochs/*", (route) => route.fulfill({ json: { snapshot: { rules_version: 4 } } }));
+    await page.route(`**/v1/evidence/${proof.entry.index}/proof*`, (route) => route.fulfill({ json: proof }));
+    await page.reload();
+    await findRow("conflicting ballots").locator(`.badge.${kind}`).waitFor();
+    if (kind === "conflict") assert.doesNotMatch(await page.locator("main section").innerText(), /offen/i);
+    await checkAtBothWidths(async () => assert.equal(await page.locator("tbody tr").count(), 1));
+    const proofText = await downloadFile("Download");
+    await openVerifyPageOfVersion4();
+    await dropFile(proofText);
+    assert.match(await page.locator(".fields").innerText(), /** @type {RegExp} */ (text));
+  });
+}
+
+test("shows the phases upgrading and fencing", async (context) => {
+  context.after(() => page.unrouteAll());
+  const status = await (await fetch(`${devnet.url}/v1/status`)).json();
+  const upgrade = { consenting_weight: 550, required_weight: 800, missing_node_ids: ["node-c", "node-d"] };
+  await page.route("**/v1/status*", (route) => route.fulfill({ json: { ...status, phase: "fencing" } }));
+  await loadPage("weights");
+  await waitForText(/is fencing.*until a final block holds the fence/);
+  await page.route("**/v1/status*", (route) => route.fulfill({ json: { ...status, phase: "upgrading", upgrade } }));
+  await waitForText(/is upgrading.*rules version 4/);
+  assert.match(
+    await page.locator(".fields").innerText(),
+    /550\s+Required weight\s+800\s+Without consent\s+node-c, node-d/,
+  );
 });
 
 test("counts participation and dissent by member", async () => {
@@ -419,6 +512,9 @@ test("pages forward and back, and shows one error for repeated failed downloads"
   await findRow("zone/150").waitFor();
   await page.getByRole("link", { name: "Previous page" }).click();
   await waitForText("Page 1: 50 shown");
+  await loadPage("keys?type=dispatch_rule");
+  await page.getByRole("link", { name: "Next page" }).click();
+  await findRow("zone/150").waitFor();
 
   await openPage(`proposal?id=${proposal_id}`);
   await page.route("**/receipt?*", (route) => route.abort());
@@ -465,11 +561,9 @@ test("lists every scheduled value, and names a cancelled one before and after th
   assert.deepEqual(await page.locator("tbody .badge").allTextContents(), ["scheduled", "cancelled", "scheduled"]);
 });
 
-test("keeps a value that comes into force before the schedules are read", async (context) => {
-  context.after(() => page.unroute("**/v1/schedules*"));
-  await page.route("**/v1/schedules*", (route) =>
-    route.fulfill({ json: { schedules: [{ versions: [], is_complete: true }] } }),
-  );
+test("takes a key's schedule from the proof of its value", async (context) => {
+  context.after(() => page.unrouteAll());
+  await page.route(/v1\/(schedules|history|proofs\/history)/, (route) => route.abort());
   await loadPage("keys?part=season");
   const row = findRow("0.22 from 2130-04-01");
   await row.getByText("0.23 from 2130-06-01").waitFor();
@@ -481,8 +575,8 @@ test("reads no history for a corrected schedule", async (context) => {
     await devnet.submitProposal("tariff_parameter", "corrected", value, "--effective=2130-04-01");
   }
   let historyRequestCount = 0;
-  context.after(() => page.unroute("**/v1/history*"));
-  await page.route("**/v1/history*", (route) => {
+  context.after(() => page.unrouteAll());
+  await page.route("**/history*", (route) => {
     historyRequestCount += Number(route.request().url().includes("key=corrected"));
     return route.continue();
   });
@@ -493,30 +587,35 @@ test("reads no history for a corrected schedule", async (context) => {
 
 test("shows a key's value and history of one time", async (context) => {
   await devnet.submitProposal("tariff_parameter", "racing", "1");
-  const earlierKeys = await (await fetch(`${devnet.url}/v1/keys?prefix=racing`)).json();
   await devnet.submitProposal("tariff_parameter", "racing", "2");
   await devnet.submitProposal("tariff_parameter", "racing", "3", "--effective=2130-04-01");
-  context.after(() => page.unroute("**/v1/keys*"));
-  await page.route("**/v1/keys*", (route) => route.fulfill({ json: earlierKeys }));
+  context.after(() => page.unrouteAll());
+  let isFirstRequest = true;
+  // The key changes before the first request for its history, and no later one is answered.
+  await page.route("**/v1/proofs/history*", async (route) => {
+    if (!isFirstRequest) return;
+    isFirstRequest = false;
+    await devnet.submitProposal("tariff_parameter", "racing", "4");
+    await route.continue();
+  });
   await loadPage("key?type=tariff_parameter&key=racing");
   await waitForText("History, newest first");
   assert.deepEqual(await page.locator("tbody .badge").allTextContents(), ["scheduled", "in force", "replaced"]);
   assert.match(await page.locator(".fields").innerText(), /Value in force\s+2\s+Version\s+2\s+Scheduled\s+3 from 2130/);
 });
 
-test("reads a later page of a history again if the key changes between its requests", async (context) => {
-  await page.goto("about:blank");
-  const query = "type=tariff_parameter&key=racing";
-  const earlierHistory = await (await fetch(`${devnet.url}/v1/history?${query}&before=1000000`)).json();
-  await devnet.submitProposal("tariff_parameter", "racing", "4");
-  context.after(() => page.unroute("**/v1/history*"));
-  await page.route("**/v1/history*", (route) => route.fulfill({ json: earlierHistory }));
-  await openPage(`key?${query}&pages=[1000000]`);
-  await waitForText(/The key changed|History, newest first/);
-  assert.equal(await page.locator(".fields").count(), 0);
-  await page.unroute("**/v1/history*");
+test("gives a later page of a history the statuses that the versions above it cause", async () => {
+  await loadPage("key?type=tariff_parameter&key=racing&pages=[4]");
   await waitForText("History, newest first");
-  assert.equal(await page.locator("tbody .badge").first().textContent(), "in force");
+  assert.deepEqual(await page.locator("tbody .badge").allTextContents(), ["cancelled", "replaced", "replaced"]);
+  assert.match(await page.locator(".fields").innerText(), /Value in force\s+4/);
+});
+
+test("shows the value in force although the node lacks the history", async (context) => {
+  context.after(() => page.unrouteAll());
+  await page.route("**/v1/proofs/history*", (route) => route.fulfill({ status: 503, json: { message: "pruned" } }));
+  await loadPage("key?type=tariff_parameter&key=racing");
+  await waitForText("It answered 503: pruned");
   assert.match(await page.locator(".fields").innerText(), /Value in force\s+4/);
 });
 

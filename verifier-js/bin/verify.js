@@ -4,7 +4,7 @@ import { parseArgs } from "node:util";
 import { escapeText, formatJson } from "../src/text.js";
 
 const USAGE = `Usage: verify.js FILE --genesis FILE [--head FILE [--consistency FILE]] [OPTIONS]
-Verifies a receipt, a head, a page of entries, a consistency proof or evidence offline.
+Verifies a receipt, a head, a value, keys, a history, a page of entries, a consistency proof or evidence offline.
   --genesis FILE       The genesis file.
   --head FILE          Require that the ledger of this head holds what FILE proves.
   --consistency FILE   The proof that links the head of FILE to a later --head.

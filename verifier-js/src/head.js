@@ -1,5 +1,5 @@
 import { Epoch, getTrustedEpochNumber, verifyEpochChain, verifyTransitions } from "./epoch.js";
-import { checkEqual, checkFormat, MissingProofError } from "./errors.js";
+import { checkEqual, checkFormat, checkProof, MissingProofError } from "./errors.js";
 import { EPOCH_CHAIN } from "./formats.js";
 import { checkConsistency } from "./merkle.js";
 import { formatTime } from "./proposal.js";
@@ -92,17 +92,42 @@ export function describeHead({ ledger_size, ledger_root, epoch, timestamp_ms }) 
 }
 
 /**
+ * No signature shows that a head is the newest, so this bounds the age of an answer that a faulty node can replay.
+ *
+ * @param {{timestamp_ms: number}} head
+ * @param {number} maxAgeMs the greatest distance from `nowMs`, in either direction
+ * @param {number} nowMs
+ */
+export function checkHeadAge({ timestamp_ms }, maxAgeMs, nowMs = Date.now()) {
+  const ageMs = nowMs - timestamp_ms;
+  checkProof(
+    Math.abs(ageMs) <= maxAgeMs,
+    `the head's time ${formatTime(timestamp_ms)} is ${Math.abs(ageMs)} ms ${ageMs > 0 ? "before" : "after"} this client's time ${formatTime(nowMs)}, which exceeds the maximum age of ${maxAgeMs} ms`,
+  );
+}
+
+/**
+ * A head without any transitions may be genuine, so it gets no verdict in an unknown epoch.
+ *
  * @param {Genesis} genesis
  * @param {EpochChain} chain
  */
-export function verifyHead(genesis, chain) {
-  const { ledger_size, ledger_root, epoch } = chain.head;
-  if (epoch > 0 && epoch !== getTrustedEpochNumber(genesis) && chain.transitions.length === 0) {
+export function requireTransitions(genesis, { head: { epoch }, transitions }) {
+  if (epoch > 0 && epoch !== getTrustedEpochNumber(genesis) && transitions.length === 0) {
     throw new MissingProofError(
       `the head is of epoch ${epoch}, and no file holds the transitions to it; pass --transitions with a receipt or a newly saved head of that epoch or a later one`,
     );
   }
+}
+
+/**
+ * @param {Genesis} genesis
+ * @param {EpochChain} chain
+ */
+export function verifyHead(genesis, chain) {
+  requireTransitions(genesis, chain);
   verifyEpochChain(genesis, chain);
+  const { ledger_size, ledger_root, epoch } = chain.head;
   return { ledger_size, ledger_root, epoch };
 }
 

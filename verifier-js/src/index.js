@@ -21,26 +21,29 @@ import { completeBase } from "./proof-base.js";
 import { verifyMemberSignatures } from "./proposal.js";
 import { verifyRangeReceipt } from "./range-receipt.js";
 import { verifyReceipt } from "./receipt.js";
-import { VALUE_PROOF } from "./value-formats.js";
-import { verifyValueProof } from "./values.js";
+import { parseSavedRead, verifySavedRead } from "./reads/saved-read.js";
 import { createSnapshot } from "./snapshot.js";
 
 export { FormatError, MissingProofError, NotAProofError, UnsupportedRulesError, VerificationError } from "./errors.js";
 export { parseGenesis } from "./genesis.js";
-export { trustHead } from "./head.js";
+export { checkHeadAge, trustHead } from "./head.js";
 export { checkValueCount, MAX_DOCUMENT_BYTES } from "./json.js";
 export { listChanges } from "./proposal.js";
+export { NodeReader } from "./reads/node-reader.js";
 export { addScheduledVersion } from "./schedule.js";
 
 /** @import { Genesis } from "./genesis.js" */
 /** @import { ConsistencyProof, EpochChain } from "./head.js" */
 
 /** A document without any of these fields is no proof, and gets no verdict. */
-const PROOF_FIELDS = ["evidence", "old_head", "new_head", "proof", "entry", "head", "body_hash", "signers"];
+const PROOF_FIELDS = ["proofs", "evidence", "old_head", "new_head", "proof", "entry", "head", "body_hash", "signers"];
 /** Unrelated files use those names too, so a proof also has one of these. Each kind has two, and an altered one keeps its verdict. */
 const PROOF_POINTERS = [
   "/transitions/0/closing_head",
   "/entries/0/entry/previous_hash",
+  "/proofs/0/shape",
+  "/proofs/0/head",
+  "/shape",
   "/body_hash",
   "/boundary_hash",
   "/head/body_hash",
@@ -95,7 +98,7 @@ export function parseConsistencyProof(bytes) {
 }
 
 /**
- * Verifies a receipt, a head, a page of entries, a consistency proof or evidence, and returns what it proves.
+ * Verifies a receipt, a head, a saved read, a page of entries, a consistency proof or evidence, and returns what it proves.
  *
  * @param {Genesis} genesis from `parseGenesis`, or from `trustHead`
  * @param {Uint8Array} bytes the content of the proof file
@@ -113,13 +116,8 @@ export function verifyProof(genesis, bytes, requiredHead, link, transitions) {
     throw new NotAProofError(
       "not a proof: expected a receipt, a head, a page of entries, a consistency proof or evidence",
     );
-  const isEvidence = "evidence" in document && !("entry" in document || "records" in document);
+  const isEvidence = "evidence" in document && !("entry" in document || "records" in document || isRead(document));
   checkFormat(!(isEvidence && requiredHead), "evidence has no head to compare with the required head");
-  // A later head would say that the answer still holds.
-  checkFormat(
-    !("query" in document && requiredHead),
-    "a proved read holds only at its own head, so it takes no required head",
-  );
   const isPage = "entries" in document && !("evidence" in document || "old_head" in document);
   checkFormat(!isPage || !Array.isArray(document.entries) || document.entries.length > 0, "the page holds no entries");
   try {
@@ -133,7 +131,8 @@ export function verifyProof(genesis, bytes, requiredHead, link, transitions) {
       completeChain(genesis, requiredHead, [chain.transitions, ...transitionLists]),
       link,
     );
-    return { ...result, ...describeHead(requiredHead.head) };
+    // A value need not be in force under a later head, so a read names its own.
+    return isRead(document) ? result : { ...result, ...describeHead(requiredHead.head) };
   } catch (cause) {
     // A JSON object with a bad field is an altered proof like any other.
     throw cause instanceof FormatError ? new VerificationError(cause.message, { cause }) : cause;
@@ -159,6 +158,11 @@ export function verifyResponse(genesis, bytes, knownEpoch = genesis.trustedEpoch
 }
 
 /** @param {Record<string, unknown>} document */
+function isRead(document) {
+  return ["proofs", "query", "leaves"].some((name) => name in document);
+}
+
+/** @param {Record<string, unknown>} document */
 function parsePage(document) {
   const fields = Object.entries(document).filter(([name]) => name !== "next_index");
   return ENTRY_PAGE.parse(Object.fromEntries(fields), "page");
@@ -175,6 +179,7 @@ function verifyAgainstOwnHead(genesis, document, transitionLists) {
     const receipt = completeBase(genesis, parsed, parsed.opening_header.epoch, transitionLists);
     return { chain: receipt, result: verifyRangeReceipt(genesis, receipt) };
   }
+  if (isRead(document)) return verifySavedRead(genesis, parseSavedRead(document), transitionLists);
   if ("evidence" in document) {
     const parsed = CONFLICT_PROOF.parse(document, "proof");
     const proof = completeBase(genesis, parsed, parsed.head.epoch, transitionLists);
@@ -183,11 +188,6 @@ function verifyAgainstOwnHead(genesis, document, transitionLists) {
   if ("proposal" in document || "entry" in document) {
     const receipt = RECEIPT.parse(document, "receipt");
     return { chain: receipt, result: verifyReceipt(genesis, receipt) };
-  }
-  if ("query" in document) {
-    const proof = VALUE_PROOF.parse(document, "proof");
-    verifyHead(genesis, proof);
-    return { chain: proof, result: { ...verifyValueProof(proof), ...describeHead(proof.head) } };
   }
   if ("old_head" in document) {
     const proof = CONSISTENCY_PROOF.parse(document, "proof");

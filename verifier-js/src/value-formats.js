@@ -24,13 +24,14 @@ import { hashLeaf } from "./merkle.js";
 /**
  * @typedef {{type: string, key: string}} ValueKey
  * @typedef {ValueOf<typeof KEY_VERSION>} KeyVersion
+ * @typedef {ValueOf<typeof SAVED_READ>} SavedRead
  * @typedef {ValueOf<typeof LEAF>} Leaf
  * @typedef {ValueOf<typeof VALUE_PROOF>} ValueProof
  */
 
 export const PAGE_BYTES = 256 << 10;
 export const MAX_SCHEDULED_COUNT = 99;
-const MAX_LIMIT = 1000;
+export const MAX_LIMIT = 1000;
 
 const HASH = defineHex(32);
 const PATH = defineList(HASH, 64);
@@ -88,6 +89,19 @@ export const VALUE_PROOF = defineRecord({
   after: PATH,
   history: defineList(defineRecord({ entry: ENTRY, proposal: PROPOSAL, inclusion_path: PATH }), MAX_LIMIT),
   head: HEAD,
+  transitions: TRANSITIONS,
+});
+
+export const SAVED_READ = defineRecord({
+  version: VERSION,
+  request: defineRecord({
+    kind: defineEnum(["value", "keys", "history"]),
+    type: defineAbsent(IDENTIFIER),
+    key: KEY_FIELDS.key,
+    at_ms: defineAbsent(I64),
+    min_time_ms: defineAbsent(I64),
+  }),
+  proofs: defineList(VALUE_PROOF, undefined, 1),
   transitions: TRANSITIONS,
 });
 

@@ -7,6 +7,12 @@ import { computeProposalId, encodeProposal, listChanges, listKeyVersions } from 
 import { encodeMapKey, hashKeyLeaf, MAX_SCHEDULED_COUNT, PAGE_BYTES, PERIOD } from "./value-formats.js";
 
 /** @import { KeyVersion, Leaf, ValueKey, ValueProof } from "./value-formats.js" */
+/**
+ * @typedef {ReturnType<typeof verifyValueProof>} Answer
+ * @typedef {ReturnType<typeof verifyValue>} Version
+ * @typedef {ReturnType<typeof verifyState>} KeyState
+ * @typedef {ReturnType<typeof verifyVersionEntry>} PassedVersion
+ */
 
 const MAX_DEPTH = 32;
 const MAX_CHILD_COUNT = 3;
@@ -145,8 +151,8 @@ function verifyKeys(proof, { prefix, from, limit, schedules = false }, timeMs) {
   };
 }
 
-/** @param {KeyVersion} version */
-function getStartMs({ effective_ms, changed_ms }) {
+/** @param {{effective_ms?: number | null, changed_ms: number}} version */
+export function getStartMs({ effective_ms, changed_ms }) {
   return effective_ms ?? changed_ms;
 }
 
@@ -168,9 +174,15 @@ function verifyState(leaf, timeMs, needsLatestValue, needsSchedule = false) {
   const firstIndex = !in_force ? 0 : leaf.earlier ? leaf.earlier.index + 1 : leaf.earlier_count;
   const laterCount = leaf.earlier_count - firstIndex;
   const scheduled = verifySchedule(leaf, firstIndex, needsSchedule ? Math.min(laterCount, MAX_SCHEDULED_COUNT) : 0);
-  const state = { type: leaf.type, key: leaf.key, status, in_force, latest };
-  const is_schedule_complete = scheduled.length === laterCount && status !== "unknown";
-  return needsSchedule ? { ...state, scheduled, is_schedule_complete } : state;
+  return {
+    type: leaf.type,
+    key: leaf.key,
+    status,
+    in_force,
+    latest,
+    scheduled: hasLatestStarted ? [] : [...scheduled, latest],
+    is_schedule_complete: scheduled.length === laterCount && status !== "unknown",
+  };
 }
 
 /**
@@ -288,6 +300,8 @@ function verifyVersionEntry(head, { type, key }, version, { entry, proposal, inc
     effective_ms: proposal.effective_ms ?? null,
     value: changes[changeIndex].value,
     proposal_id: entry.proposal_id,
+    epoch: entry.epoch,
+    change_count: changes.length,
     member_id: proposal.member_id,
     rationale: proposal.rationale ?? null,
   };

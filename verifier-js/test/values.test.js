@@ -15,6 +15,9 @@ const cases = readVector("values/cases.jsonl")
 /** @param {unknown} proof */
 const verifyDocument = (proof) => verifyProof(genesis, Buffer.from(JSON.stringify(proof)));
 
+/** @param {unknown} proof one page, which need not hold a whole answer */
+const verifyPage = (proof) => verifyValueProof(VALUE_PROOF.parse(proof, "proof"));
+
 /** @param {any} result */
 function describeAnswer({ keys = [], next_key, versions = [], next_version }) {
   /** @param {any} item */
@@ -57,12 +60,14 @@ function* generateEdits(value) {
 
 for (const { description, answer, error, proof } of cases) {
   test(`values: ${description}`, () => {
-    if (answer) assert.deepEqual(describeAnswer(verifyDocument(proof)), answer);
+    if (answer) assert.deepEqual(describeAnswer(verifyPage(proof)), answer);
     else {
       assert.throws(
-        () => verifyDocument(proof),
-        (cause) => cause instanceof VerificationError && cause.message.includes(error),
+        () => verifyPage(proof),
+        (cause) =>
+          (cause instanceof VerificationError || cause instanceof FormatError) && cause.message.includes(error),
       );
+      assert.throws(() => verifyDocument(proof), VerificationError);
     }
   });
 }
@@ -86,11 +91,34 @@ test("refuses another root under the same finalization", () => {
   assert.throws(() => verifyDocument(altered), /head.signature/);
 });
 
-test("gives no verdict on a proved read with a required head", () => {
-  const bytes = Buffer.from(JSON.stringify(cases[0].proof));
-  const head = parseHead(Buffer.from(JSON.stringify(cases[0].proof.head)));
-  assert.throws(
-    () => verifyProof(genesis, bytes, head),
-    (cause) => cause instanceof FormatError && cause.message.includes("its own head"),
-  );
+/** @param {string} name */
+const findProof = (name) => cases.find(({ description }) => description === name).proof;
+
+test("accepts a file only if it holds the whole answer", () => {
+  for (const name of ["a value", "an empty list", "a complete list", "a whole history"]) {
+    assert.equal(verifyDocument(findProof(name)).kind, findProof(name).query.kind, name);
+  }
+  for (const name of ["the first page of a list", "the first of all keys", "a key with unknown versions"]) {
+    assert.throws(() => verifyDocument(findProof(name)), /needs a further page/, name);
+  }
+  for (const name of ["the last page of all keys", "a later page of a history"]) {
+    assert.throws(() => verifyDocument(findProof(name)), /answers another query/, name);
+  }
+});
+
+test("refuses a saved read with another request or a surplus proof", () => {
+  const proof = findProof("a value");
+  const request = { kind: "value", type: proof.query.type, key: proof.query.key };
+  const saved = { version: 1, request, proofs: [proof], transitions: [] };
+  assert.deepEqual(verifyDocument(saved), verifyDocument(proof));
+  assert.throws(() => verifyDocument({ ...saved, proofs: [proof, proof] }), /does not need/);
+  for (const change of [{ key: "other" }, { type: "other" }, { kind: "history" }, { at_ms: 2 ** 50 }]) {
+    assert.throws(() => verifyDocument({ ...saved, request: { ...request, ...change } }), /answers another query/);
+  }
+});
+
+test("names the read's own head, also with a required head", () => {
+  const { proof } = cases[0];
+  const head = parseHead(Buffer.from(JSON.stringify(proof.head)));
+  assert.deepEqual(verifyProof(genesis, Buffer.from(JSON.stringify(proof)), head), verifyDocument(proof));
 });

@@ -2,7 +2,16 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { BASIC_PROPOSAL, DECISION_ENTRY, EVIDENCE, HEADER } from "../src/formats.js";
 import { MissingProofError } from "../src/errors.js";
-import { FormatError, parseGenesis, UnsupportedRulesError, VerificationError, verifyProof } from "../src/index.js";
+import {
+  FormatError,
+  parseGenesis,
+  parseHead,
+  parseSnapshot,
+  trustHead,
+  UnsupportedRulesError,
+  VerificationError,
+  verifyProof,
+} from "../src/index.js";
 import { applyChanges, encodeSnapshot } from "../src/snapshot.js";
 import { alterEachScalar, readJsonVector, readVector } from "./vectors.js";
 
@@ -137,6 +146,16 @@ test("accepts only the difference of two snapshots as their changes", () => {
     [{ kind: "remove_node", node_id: "absent" }],
   ];
   for (const changes of invalidLists) assert.throws(() => applyChanges(genesis.snapshot, changes), VerificationError);
+});
+
+test("verifies a receipt from a trusted snapshot without any transition", () => {
+  const laterGenesis = parseGenesis(readVector("version-4/genesis.json"));
+  const head = parseHead(readVector("version-4/trusted/head-3.json"));
+  const start = trustHead(laterGenesis, head, parseSnapshot(readVector("version-4/trusted/snapshot-3.json")));
+  const receipt = readJsonVector("version-4/trusted/receipt-pinned.json");
+  assert.deepEqual([receipt.head.epoch, receipt.transitions, head.transitions], [3, [], []]);
+  assert.equal(verifyProof(start, encodeJson(receipt)).kind, "receipt");
+  assert.throws(() => verifyProof(laterGenesis, encodeJson(receipt)), MissingProofError);
 });
 
 test("refuses a file above 256 MiB", () => {
