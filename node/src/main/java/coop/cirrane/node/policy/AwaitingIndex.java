@@ -91,7 +91,7 @@ final class AwaitingIndex {
   }
 
   /** Returns the first page with an open position above {@code height}. */
-  Optional<AwaitingPage> findOpenBatchAfter(long height) {
+  Optional<AwaitingPage> findOpenPageAfter(long height) {
     return Optional.ofNullable(openPages.higherEntry(height)).map(Map.Entry::getValue);
   }
 

@@ -209,7 +209,7 @@ final class DeferredBallots {
     AwaitingPage stale =
         reloadedHeight < lastReloadHeight
             ? index
-                .findOpenBatchAfter(reloadedHeight)
+                .findOpenPageAfter(reloadedHeight)
                 .filter(page -> page.height <= lastReloadHeight)
                 .orElse(null)
             : null;
@@ -301,6 +301,6 @@ final class DeferredBallots {
         webhook.map(WebhookDispatcher::getFailingMs).orElse(0L),
         index.countOpen(State.OPERATOR),
         index.countOpen(State.WEBHOOK) + index.countOpen(State.ANSWER),
-        index.findOpenBatchAfter(-1).map(page -> Math.max(0, nowMs - page.openedMs)).orElse(0L));
+        index.findOpenPageAfter(-1).map(page -> Math.max(0, nowMs - page.openedMs)).orElse(0L));
   }
 }

@@ -14,9 +14,9 @@ import java.util.Queue;
 import java.util.function.Consumer;
 
 /**
- * The ballots of failed requests. One proposal can make a webhook fail, so each failure splits its
- * group, between members first, until that proposal stands alone. Members take turns, and one whose
- * proposals fail while others succeed gets requests of its own for a while.
+ * The pending ballots of failed requests. One proposal can make a webhook fail, so each failure
+ * splits its group, between members first, until that proposal stands alone. Members take turns,
+ * and one whose proposals fail while others succeed gets requests of its own for a while.
  */
 final class FailedBallots {
   private static final long MIN_RETRY_DELAY_MS = 500;

@@ -19,9 +19,9 @@ import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 
 /**
- * The ballots that the webhook has been asked, and the choices that its answers give. A ballot
- * counts as promised unless the node has seen every request for it omitted, because a response can
- * be lost, and an earlier process can have asked. Any response can carry its answer.
+ * The pending ballots that the webhook has been asked about, and the choices that its answers give.
+ * A ballot counts as promised unless the node has seen every request for it omitted, because a
+ * response can be lost, and an earlier process can have asked. Any response can carry its answer.
  */
 final class PendingAnswers {
   static final long SHORT_REPEAT_DELAY_MS = 4_000;
@@ -45,7 +45,7 @@ final class PendingAnswers {
    */
   private final SequencedMap<Digest, Verdict> unusedAnswers = new LinkedHashMap<>();
 
-  /** The ballots that a response has left unanswered, until they are repeated. */
+  /** The pending ballots that a response has left unanswered, until they are repeated. */
   private final Queue<PendingBallot> polledBallots = new ArrayDeque<>();
 
   /** Until when the webhook may write answers to a poll that this node no longer reads. */

@@ -27,7 +27,7 @@ final class WebhookWindow {
   /** What a request holds. */
   enum Kind {
     FIRST_ATTEMPT,
-    /** Ballots of a failed request. */
+    /** Pending ballots of a failed request. */
     RETRY,
     POLL,
     /** Nothing, so that no proposal can explain its failure. */
