@@ -19,3 +19,8 @@ A rule's yes that misses its batch gets no late record, and a node drops a late 
 
 A late choice is two bits, and stays until the tally has it. `CastingTest.aBurstOfLateChoicesLosesNone` records 2,100 yes and 70,000 no, and failed with a queue that drops.
 A node that has missed a page visits it also after its outcome: `aYesThatMissesItsOutcomeByAMinuteIsRecorded`, which failed without that scan.
+
+## Late choices under rules version 4
+
+No limit drops a late choice: it [stays in its page](policy-on-pages.md#choices-on-their-way) until the caster accepts it. `WebhookTest.everyLateAnswerIsCastAlthoughTheReplicaRefusesThemAtFirst` has 2,100 yes and 66,000 no,
+and fails if a refusal counts as accepted. On 5 real processes, a webhook released 2,100 late yes answers at once, and 70,000 late no answers in a second run. The export held all of them.

@@ -12,3 +12,9 @@ A replacement by the same member within one boundary [cannot be told from a rota
 **Test.** Seen failing without the fix: the four successor cases of `DecidedProposalsTest.onlyTheSameNodeIsBoundByAnEarlierBallot`. One rerun with real processes passed.
 
 **Cost.** One epoch lookup per boundary between the outcome and this node's present key, or the latest epoch if none holds it. Not measured.
+
+## Under rules version 4
+
+`NodeLineage` is gone. The policy never takes a choice from the chain, and a tally is by voter number, so a successor finds blanks. `LateBallotsTest.aSuccessorInheritsNoChoice` replaces the ID within one boundary
+and within two; it fails if the deciding snapshot is searched by node ID. On real processes, a successor of the same member, admitted in the boundary of the ban, recorded its own no on an open and on a decided proposal on which
+its predecessor had voted yes.

@@ -24,3 +24,11 @@ and the second case of `aBatchThatClosesDuringTheReplayGoesToTheWebhook`.
 
 **`not_awaiting` without a ballot**, from the same test, was not reproduced in three runs. Of 349 such results, 322 were for proposals that never got an entry.
 For the other 27, no client had seen the proposal open before the request.
+
+## Under rules version 4
+
+Later checks still left answers unrecorded, 133 of 6,765 in one, and they were never traced. Their path is gone: [each process is asked again](policy-on-pages.md) about every proposal without a choice.
+
+Three runs had 5 real processes, all on a webhook that answered 30% of the proposals up to 3 s later, and all of one node's up to 15 s later. They had 9 kills, 4 shutdowns, 6 pauses and 5 weight changes in all.
+Of 148,000 answers on 29,600 proposals, each was in `export --ballots` and in `recorded_choice`, with the webhook's choice. No disk was lost in them.
+`LateAnswersClusterTest` repeats this in small, and fails if the policy ignores the decided pages of the scan.
