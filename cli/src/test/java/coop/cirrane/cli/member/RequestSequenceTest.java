@@ -64,17 +64,17 @@ class RequestSequenceTest {
       proposeValue(keyOptions + option);
     }
     String query = "history" + keyOptions + queryOption;
-    JsonNode expected = runCommand(cluster.getUrl(0), query);
+    JsonNode expected = runCommand(cluster.getUrl(0), query).get("entries");
     AtomicBoolean hasCommitted = new AtomicBoolean();
     try (FaultyNode proxy = new FaultyNode(cluster)) {
       proxy.editAnswers(
-          "/v1/entries",
+          "/v1/proofs/history",
           _ -> {
             if (!hasCommitted.getAndSet(true)) {
               proposeValue(keyOptions + commitOption);
             }
           });
-      assertEquals(expected, runCommand(proxy.getUrl(), query));
+      assertEquals(expected, runCommand(proxy.getUrl(), query).get("entries"));
     }
     assertTrue(hasCommitted.get());
   }
@@ -98,19 +98,19 @@ class RequestSequenceTest {
   }
 
   @Test
-  void historyRefusesAPageWithAFalseMemberSignature() throws IOException {
+  void historyRefusesAPageWithAFalseMember() throws IOException {
     proposeValue(" --type=dispatch_rule --key=signed");
     try (FaultyNode proxy = new FaultyNode(cluster)) {
       AtomicInteger requestCount = new AtomicInteger();
       proxy.editAnswers(
-          "/v1/entries",
+          "/v1/proofs/history",
           page -> {
             if (requestCount.incrementAndGet() == 1) {
-              page.withObject("/entries/0/proposal").put("signature", "00".repeat(64));
+              page.withObject("/history/0/proposal").put("member_id", "member-1");
             }
           });
       String query = "history --type=dispatch_rule --key=signed";
-      assertEquals(runCommand(cluster.getUrl(0), query), runCommand(proxy.getUrl(), query));
+      assertEquals(runCommand(cluster.getUrl(0), query).get("entries"), runCommand(proxy.getUrl(), query).get("entries"));
       assertEquals(2, requestCount.get());
     }
   }
