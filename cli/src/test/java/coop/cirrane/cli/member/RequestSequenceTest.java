@@ -110,7 +110,9 @@ class RequestSequenceTest {
             }
           });
       String query = "history --type=dispatch_rule --key=signed";
-      assertEquals(runCommand(cluster.getUrl(0), query).get("entries"), runCommand(proxy.getUrl(), query).get("entries"));
+      assertEquals(
+          runCommand(cluster.getUrl(0), query).get("entries"),
+          runCommand(proxy.getUrl(), query).get("entries"));
       assertEquals(2, requestCount.get());
     }
   }

@@ -1,40 +1,41 @@
 package coop.cirrane.node.values;
 
-import java.util.Locale;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.ClientContext;
-import coop.cirrane.core.values.ValueKey;
+import coop.cirrane.client.MemberSigner;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.core.proposal.KeyChange;
+import coop.cirrane.core.receipt.ReceiptVerifier;
+import coop.cirrane.core.receipt.VerifiedReceipt;
 import coop.cirrane.core.values.ValueAnswer;
+import coop.cirrane.core.values.ValueKey;
+import coop.cirrane.core.values.ValueProof;
+import coop.cirrane.core.values.ValueQuery;
+import java.net.URI;
 import java.net.http.HttpClient;
-import java.nio.file.Path;
-import java.util.Optional;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import coop.cirrane.core.entry.Outcome;
-import java.time.Instant;
 import java.util.Deque;
-import com.fasterxml.jackson.databind.JsonNode;
-import coop.cirrane.core.values.ValueQuery;
-import java.nio.file.Files;
-import java.net.URI;
-import coop.cirrane.core.epoch.Genesis;
-import java.util.ArrayDeque;
-import java.time.Duration;
-import coop.cirrane.core.receipt.VerifiedReceipt;
-import coop.cirrane.client.MemberSigner;
-import coop.cirrane.core.epoch.ProposalType;
-import coop.cirrane.client.CirraneClient;
-import coop.cirrane.core.values.ValueProof;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
-import coop.cirrane.core.receipt.ReceiptVerifier;
 import java.util.Random;
-import coop.cirrane.core.proposal.KeyChange;
-import java.nio.charset.StandardCharsets;
-import coop.cirrane.core.json.Json;
-import static com.google.common.base.Preconditions.checkState;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Fills the first node of a devnet with new keys, and reports its peak memory and its proved values
@@ -55,13 +56,20 @@ public final class ValueNodeBenchmark {
     Genesis genesis = Json.readFile(directory.resolve("genesis.json"), Genesis.class);
     JsonNode node = Json.readFile(directory.resolve("nodes.json"), JsonNode.class).get(0);
     URI url = URI.create(node.get("api_url").asText());
-    MemberSigner signer = MemberSigner.load(genesis, directory.resolve("members/" + node.get("member_id").asText() + ".key"));
-    ValueWorkload workload = new ValueWorkload(ValueWorkload.Keys.valueOf(arguments[2].toUpperCase(Locale.ROOT)), 1);
+    MemberSigner signer =
+        MemberSigner.load(
+            genesis, directory.resolve("members/" + node.get("member_id").asText() + ".key"));
+    ValueWorkload workload =
+        new ValueWorkload(ValueWorkload.Keys.valueOf(arguments[2].toUpperCase(Locale.ROOT)), 1);
     List<KeyChange> samples = new ArrayList<>();
     Deque<CompletableFuture<VerifiedReceipt>> pending = new ArrayDeque<>();
     try (ClientContext context = new ClientContext(genesis);
         CirraneClient client = new CirraneClient(context, List.of(url))) {
-      KeyChange quotas = new KeyChange(ProposalType.CHARTER_CHANGE, "quotas", "{\"budget_bytes\":68719476736,\"refill_bytes_per_day\":1099511627776}");
+      KeyChange quotas =
+          new KeyChange(
+              ProposalType.CHARTER_CHANGE,
+              "quotas",
+              "{\"budget_bytes\":68719476736,\"refill_bytes_per_day\":1099511627776}");
       checkPassed(client.propose(signer.signProposal(quotas, TIMEOUT), TIMEOUT));
       long keyCount = 0;
       for (String targetCount : Arrays.copyOfRange(arguments, 3, arguments.length)) {
@@ -83,7 +91,10 @@ public final class ValueNodeBenchmark {
             Instant.now(),
             keyCount,
             measureReads(url, context.getVerifier(), samples),
-            Files.readAllLines(Path.of("/proc", arguments[1], "status")).stream().filter(line -> line.startsWith("VmHWM")).findFirst().orElseThrow());
+            Files.readAllLines(Path.of("/proc", arguments[1], "status")).stream()
+                .filter(line -> line.startsWith("VmHWM"))
+                .findFirst()
+                .orElseThrow());
       }
     }
   }
@@ -93,7 +104,8 @@ public final class ValueNodeBenchmark {
   }
 
   /** Every second key is absent. The time excludes the barrier, and the size the value. */
-  private static String measureReads(URI url, ReceiptVerifier verifier, List<KeyChange> samples) throws Exception {
+  private static String measureReads(URI url, ReceiptVerifier verifier, List<KeyChange> samples)
+      throws Exception {
     Random random = new Random(samples.size());
     long[] durationsNs = new long[READ_COUNT];
     int maxByteCount = 0;
@@ -101,17 +113,35 @@ public final class ValueNodeBenchmark {
       for (int index = 0; index < READ_COUNT; index++) {
         KeyChange sample = samples.get(random.nextInt(samples.size()));
         ValueKey key = new ValueKey(TYPE, sample.key() + (index % 2 == 0 ? "" : "/absent"));
-        URI target = url.resolve("/v1/proofs/value?allow_stale=true&known_epoch=1&type=" + TYPE + "&key=" + key.key());
+        URI target =
+            url.resolve(
+                "/v1/proofs/value?allow_stale=true&known_epoch=1&type="
+                    + TYPE
+                    + "&key="
+                    + key.key());
         long startNs = System.nanoTime();
-        byte[] body = http.send(HttpRequest.newBuilder(target).build(), HttpResponse.BodyHandlers.ofByteArray()).body();
+        byte[] body =
+            http.send(
+                    HttpRequest.newBuilder(target).build(), HttpResponse.BodyHandlers.ofByteArray())
+                .body();
         durationsNs[index] = System.nanoTime() - startNs;
-        ValueAnswer answer = Json.parse(body, ValueProof.class).verify(verifier, new ValueQuery.Value(key, OptionalLong.empty()));
-        Optional<String> value = ((ValueAnswer.Value) answer).key().flatMap(ValueAnswer.KeyState::latestValue);
-        checkState(value.equals(index % 2 == 0 ? Optional.of(sample.value()) : Optional.empty()), "the value of %s is wrong", key);
+        ValueAnswer answer =
+            Json.parse(body, ValueProof.class)
+                .verify(verifier, new ValueQuery.Value(key, OptionalLong.empty()));
+        Optional<String> value =
+            ((ValueAnswer.Value) answer).key().flatMap(ValueAnswer.KeyState::latestValue);
+        checkState(
+            value.equals(index % 2 == 0 ? Optional.of(sample.value()) : Optional.empty()),
+            "the value of %s is wrong",
+            key);
         maxByteCount = Math.max(maxByteCount, body.length - value.orElse("").length());
       }
     }
     Arrays.sort(durationsNs);
-    return "median %.2f ms, p99 %.2f ms, at most %d B".formatted(durationsNs[READ_COUNT / 2] / 1e6, durationsNs[READ_COUNT * 99 / 100] / 1e6, maxByteCount);
+    return "median %.2f ms, p99 %.2f ms, at most %d B"
+        .formatted(
+            durationsNs[READ_COUNT / 2] / 1e6,
+            durationsNs[READ_COUNT * 99 / 100] / 1e6,
+            maxByteCount);
   }
 }
