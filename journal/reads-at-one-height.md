@@ -25,6 +25,17 @@ Heads are not checked against `--max-age` here. That would make each `list` on a
 The open list reads each entry since the height, so it has a window of 65,536 entries. A dry run takes its refusals from the present state and clock, because an idle
 ledger's last block can be days old, and its time would refuse ordinary deadlines. The client therefore repeats a dry run that ends in a contradiction, twice at most.
 
+Measured once, with four nodes and the client on three shared cores, after 15,041 decisions with delayed votes. The old path was not timed.
+
+| Read | Result |
+| --- | --- |
+| The open list at the head, five requests | 3.4 to 4.5 ms |
+| The same at height 10, which undoes every decision | 48 to 76 ms |
+| `report` of all decisions from three URLs, with the start of its JVM | 6.4 s |
+| Block reads for the ballots of 200 decisions in 7 blocks, in `PastReadsTest` | 7; 1,400 with a read per entry |
+
+At 500 proposals a second, all three URLs agreed in each of seven lists and tallies.
+
 ## When answers differ
 
 | Option | One faulty node of three | Two faulty nodes of three |
