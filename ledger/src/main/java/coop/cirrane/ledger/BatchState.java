@@ -2,8 +2,6 @@ package coop.cirrane.ledger;
 
 import coop.cirrane.core.codec.Digest;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 
@@ -20,23 +18,8 @@ public interface BatchState {
     return List.of();
   }
 
-  /** Returns the same batches lazily, in the opposite order. */
-  default Iterator<Batch> iterateBatchesNewestFirst() {
-    return Collections.emptyIterator();
-  }
-
-  /** Returns the batches with open proposals lazily, by their earliest deadline. */
-  default Iterator<Batch> iterateOpenBatchesByDeadline() {
-    return Collections.emptyIterator();
-  }
-
   /** Returns the sequence number that the node's next {@link LateBallots} must have. */
   default int getLateBallotSequence(int nodeIndex) {
     return 0;
-  }
-
-  /** Returns whether a child block with this time may hold a node's request for a new epoch. */
-  default boolean acceptsEpochRequest(int nodeIndex, long timestampMs) {
-    return false;
   }
 }

@@ -1,7 +1,6 @@
 package coop.cirrane.ledger;
 
 import coop.cirrane.core.block.Block;
-import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
@@ -48,24 +47,8 @@ public interface Ledger {
    */
   ExecutedBlock execute(LedgerState parent, Block block) throws InvalidBlockException;
 
-  /**
-   * Like {@link #execute}, but returns empty, before it decides any proposal, if the withdrawals of
-   * {@code block} decide more than those of an honest leader. The block can still be valid.
-   */
-  Optional<ExecutedBlock> executeWithinExpiryLimit(LedgerState parent, Block block)
-      throws InvalidBlockException;
-
   /** Returns whether all signatures in the body of {@code block} are valid. Thread-safe. */
   boolean verifySignatures(Epoch epoch, Block block);
-
-  /**
-   * Like {@link #verifySignatures}, if all inputs of {@code block} but those in {@code remainder}
-   * have passed {@link #verifyInputs}.
-   */
-  boolean verifyRemainder(Epoch epoch, Block block, BlockBody remainder);
-
-  /** Like {@link #verifySignatures}, for inputs that are in no block yet. */
-  boolean verifyInputs(Epoch epoch, BlockBody body);
 
   /** Like {@link #verifySignatures}, for some parts of a block of rules version 4. */
   boolean verifyParts(Epoch epoch, List<BodyPart> parts);

@@ -96,7 +96,7 @@ class AdmissionTest {
   @Test
   void neverOpensProposalTwice() {
     SignedProposal proposal = chain.createProposal(RULE, "key", "1");
-    BlockBuilder builder = chain.startBlock(chain.getState());
+    LegacyBlockBuilder builder = chain.startBlock(chain.getState());
     assertTrue(builder.addProposal(proposal));
     assertFalse(builder.addProposal(proposal));
     ExecutedBlock opening = builder.build();
@@ -118,7 +118,7 @@ class AdmissionTest {
   @Test
   void anOpenProposalIsADuplicateAlsoAfterItsDeadline() {
     SignedProposal proposal = chain.createProposal(RULE, "key", "1");
-    BlockBuilder builder = chain.startBlock(chain.getState());
+    LegacyBlockBuilder builder = chain.startBlock(chain.getState());
     assertTrue(builder.addProposal(proposal));
     chain.commit(builder.build());
     assertEquals(
@@ -146,7 +146,7 @@ class AdmissionTest {
   @Test
   void refusesBlockWithAnyChangedHeaderByte() {
     Digest batch = chain.openBatch(chain.createProposal(RULE, "key", "1"));
-    BlockBuilder builder = chain.startBlock(chain.getState());
+    LegacyBlockBuilder builder = chain.startBlock(chain.getState());
     builder.addBallots(batch, chain.signSheet(batch, "y", 0, 1, 2));
     builder.addProposal(chain.createProposal(RULE, "key", "2"));
     Block block = builder.build().block();
@@ -214,7 +214,7 @@ class AdmissionTest {
     Digest batch = chain.openBatch(open);
     SignedProposal fresh = chain.createProposal(RULE, "key", "2");
     Ed25519Signature wrong = open.signature().signature();
-    List<Predicate<BlockBuilder>> forgeries =
+    List<Predicate<LegacyBlockBuilder>> forgeries =
         List.of(
             builder -> builder.addProposal(new SignedProposal(fresh.proposal(), open.signature())),
             builder -> builder.addBallots(batch, chain.signSheet(Digest.ZERO, "y", 0)),
@@ -233,8 +233,8 @@ class AdmissionTest {
                         new SignedClaim.OfSheet(
                             new Sheet(batch, TestNetwork.parseChoices("n")),
                             new Attestation.Single(0, wrong)))));
-    for (Predicate<BlockBuilder> addForgery : forgeries) {
-      BlockBuilder builder = chain.startBlock(chain.getState());
+    for (Predicate<LegacyBlockBuilder> addForgery : forgeries) {
+      LegacyBlockBuilder builder = chain.startBlock(chain.getState());
       assertTrue(addForgery.test(builder));
       assertFalse(
           chain.ledger().verifySignatures(chain.getState().epoch(), builder.build().block()));
@@ -243,7 +243,7 @@ class AdmissionTest {
 
   @Test
   void refusesParentOnAbandonedFork() {
-    BlockBuilder builder = chain.startBlock(chain.getState());
+    LegacyBlockBuilder builder = chain.startBlock(chain.getState());
     builder.addProposal(chain.createProposal(RULE, "key", "1"));
     ExecutedBlock abandoned = builder.build();
     ExecutedBlock child = chain.startBlock(abandoned.state()).build();

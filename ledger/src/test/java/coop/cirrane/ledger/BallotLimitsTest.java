@@ -48,7 +48,7 @@ class BallotLimitsTest {
   @Test
   void setsShareTheLimitOnBatchesWithSheets() {
     List<Digest> batches = openBatches(BallotLimits.MAX_BATCHES_PER_BLOCK + 1, 1);
-    BlockBuilder builder = startBlock();
+    LegacyBlockBuilder builder = startBlock();
     for (Digest batch : batches.subList(3, batches.size())) {
       assertTrue(addSheet(builder, batch, "y", 0));
     }
@@ -64,7 +64,7 @@ class BallotLimitsTest {
     int size = Limits.MAX_BATCH_SIZE;
     List<Digest> batches = openBatches(BallotLimits.MAX_LOAD_PER_BLOCK / size + 1, size);
     List<Digest> fitting = batches.subList(1, batches.size());
-    BlockBuilder builder = startBlock();
+    LegacyBlockBuilder builder = startBlock();
 
     assertFalse(startBlock().addBallotSet(signSet(0, batches)));
     assertTrue(startBlock().addBallotSet(signSet(0, fitting)));
@@ -79,7 +79,7 @@ class BallotLimitsTest {
     int size = Limits.MAX_BATCH_SIZE;
     List<Digest> batches = openBatches(BallotLimits.MAX_LOAD_PER_BLOCK / size + 1, size);
     chain.vote(batches.getFirst(), "y".repeat(size), 0, 1, 2);
-    BlockBuilder builder = startBlock();
+    LegacyBlockBuilder builder = startBlock();
 
     assertEquals(
         batches.size() - 1,
@@ -95,8 +95,8 @@ class BallotLimitsTest {
     List<Digest> large = openBatches(largeCount + 1, size);
     List<Digest> small = openBatches(LedgerLimits.MAX_VOTED_BATCHES_PER_BLOCK + 1, 1);
     chain.vote(large.getFirst(), "y".repeat(size), 0, 1, 2);
-    BlockBuilder ofSmall = startBlock();
-    BlockBuilder ofLarge = startBlock();
+    LegacyBlockBuilder ofSmall = startBlock();
+    LegacyBlockBuilder ofLarge = startBlock();
 
     assertEquals(
         small.size() - 1, countAdmitted(index -> addSheet(ofSmall, small.get(index), "y", 3)));
@@ -108,7 +108,7 @@ class BallotLimitsTest {
   void setsAndLateRecordsEachCostOneVerification() {
     chain = new TestChain(createNetwork(64));
     Digest batch = openBatches(1, 100).getFirst();
-    BlockBuilder builder = startBlock();
+    LegacyBlockBuilder builder = startBlock();
     assertTrue(builder.addLateBallots(signLateBallots(0, 0)));
 
     int setCount =
@@ -127,7 +127,7 @@ class BallotLimitsTest {
   void setsAndLateRecordsFillTheBallotBytes(boolean sharesHashes) {
     chain = new TestChain(createNetwork(512));
     Digest batch = openBatches(1, 1).getFirst();
-    BlockBuilder builder = startBlock();
+    LegacyBlockBuilder builder = startBlock();
     for (int index = 0; index < LateBallots.MAX_COUNT_PER_BLOCK; index++) {
       assertTrue(builder.addLateBallots(signLargeLateBallots(index, 0)));
     }
@@ -152,7 +152,7 @@ class BallotLimitsTest {
     chain = new TestChain(createNetwork(Limits.MAX_NODE_COUNT));
     String choices = "y".repeat(3_672); // Each record then counts as 1,024 bytes.
     Digest batch = openBatches(1, choices.length()).getFirst();
-    BlockBuilder builder = startBlock();
+    LegacyBlockBuilder builder = startBlock();
 
     assertEquals(
         LedgerLimits.MAX_BALLOT_BYTES / 1_024,
@@ -187,7 +187,7 @@ class BallotLimitsTest {
   @Test
   void limitsTheLateRecordsOfABlockAndTheirSigners() {
     LateBallots first = signLateBallots(0, 0);
-    BlockBuilder builder = startBlock();
+    LegacyBlockBuilder builder = startBlock();
 
     assertFalse(builder.addLateBallots(new LateBallots(4, 0, first.items(), first.signature())));
     assertEquals(
@@ -207,7 +207,7 @@ class BallotLimitsTest {
     int recordCount =
         countAdmitted(
             index -> {
-              BlockBuilder builder = startBlock();
+              LegacyBlockBuilder builder = startBlock();
               boolean isAdmitted = builder.addLateBallots(signLargeLateBallots(0, index));
               chain.commit(builder.build());
               return isAdmitted;
@@ -219,7 +219,7 @@ class BallotLimitsTest {
   @Test
   void aSheetRecordCannotFollowASet() {
     Digest batch = openBatches(1, 1).getFirst();
-    BlockBuilder builder = startBlock();
+    LegacyBlockBuilder builder = startBlock();
 
     assertTrue(builder.addBallotSet(signSet(0, List.of(batch))));
     assertFalse(addSheet(builder, batch, "y", 1));
@@ -276,7 +276,7 @@ class BallotLimitsTest {
   void aSignersLaterSheetsNeedTokens() {
     int size = 300;
     Digest batch = openBatches(1, size).getFirst();
-    BlockBuilder builder = startBlock();
+    LegacyBlockBuilder builder = startBlock();
 
     int sheetCount =
         countAdmitted(
@@ -309,7 +309,7 @@ class BallotLimitsTest {
         .toList();
   }
 
-  private BlockBuilder startBlock() {
+  private LegacyBlockBuilder startBlock() {
     return chain.startBlock(chain.getState());
   }
 
@@ -326,7 +326,8 @@ class BallotLimitsTest {
         .toList();
   }
 
-  private boolean addSheet(BlockBuilder builder, Digest batch, String choices, int nodeIndex) {
+  private boolean addSheet(
+      LegacyBlockBuilder builder, Digest batch, String choices, int nodeIndex) {
     return builder.addBallots(batch, chain.signSheet(batch, choices, nodeIndex));
   }
 

@@ -86,22 +86,17 @@ class BallotSetRulesTest {
     Epoch epoch = chain.getState().epoch();
     BallotSet set = chain.signSet(0, Map.of(batch, "y"));
     LateBallots late = chain.network().signLateBallots(epoch, 0, 0, batch, Choice.NO);
-    assertTrue(
-        chain.ledger().verifyInputs(epoch, BlockBody.ofBallotSets(List.of(set), List.of(late))));
+    assertTrue(chain.verifyBody(epoch, BlockBody.ofBallotSets(List.of(set), List.of(late))));
     assertFalse(
-        chain
-            .ledger()
-            .verifyInputs(
-                epoch,
-                BlockBody.ofBallotSets(
-                    List.of(new BallotSet(1, set.leaves(), set.signature())), List.of())));
+        chain.verifyBody(
+            epoch,
+            BlockBody.ofBallotSets(
+                List.of(new BallotSet(1, set.leaves(), set.signature())), List.of())));
     assertFalse(
-        chain
-            .ledger()
-            .verifyInputs(
-                epoch,
-                BlockBody.ofBallotSets(
-                    List.of(), List.of(new LateBallots(0, 1, late.items(), late.signature())))));
+        chain.verifyBody(
+            epoch,
+            BlockBody.ofBallotSets(
+                List.of(), List.of(new LateBallots(0, 1, late.items(), late.signature())))));
   }
 
   @Test
@@ -110,7 +105,7 @@ class BallotSetRulesTest {
     int burstCount = (int) (BallotLimits.BURST_MS / BallotLimits.MIN_TOKEN_INTERVAL_MS) + 1;
     Map<Digest, String> padding =
         Map.of(Digest.ZERO, "y".repeat(4_000), new Digest(0, 0, 0, 1), "y".repeat(4_000));
-    BlockBuilder builder = chain.startBlock(chain.getState());
+    LegacyBlockBuilder builder = chain.startBlock(chain.getState());
     assertEquals(burstCount, fillWithSets(builder, batch, 0, 0, Map.of()));
     assertEquals(
         Math.ceilDiv(burstCount, BallotLimits.MAX_TOKENS_PER_RECORD),
@@ -126,7 +121,7 @@ class BallotSetRulesTest {
   }
 
   private int fillWithSets(
-      BlockBuilder builder,
+      LegacyBlockBuilder builder,
       Digest batch,
       int nodeIndex,
       int firstPosition,
@@ -178,7 +173,7 @@ class BallotSetRulesTest {
 
     assertEquals(List.of(), block.entries());
     chain.restart();
-    BlockBuilder builder = chain.startBlock(chain.getState());
+    LegacyBlockBuilder builder = chain.startBlock(chain.getState());
     assertFalse(builder.addLateBallots(first));
     assertTrue(builder.addLateBallots(second));
   }
@@ -203,7 +198,7 @@ class BallotSetRulesTest {
             Stream.generate(() -> old.createProposal(RULE, "key", "1"))
                 .limit(size)
                 .toArray(SignedProposal[]::new));
-    BlockBuilder builder = old.startBlock(old.getState());
+    LegacyBlockBuilder builder = old.startBlock(old.getState());
     assertFalse(builder.addBallotSet(old.signSet(0, Map.of(batch, "y"))));
     assertFalse(
         builder.addLateBallots(

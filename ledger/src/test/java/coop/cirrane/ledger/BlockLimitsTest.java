@@ -42,13 +42,14 @@ class BlockLimitsTest {
         .toList();
   }
 
-  private boolean addSheet(BlockBuilder builder, Digest batch, int batchSize, int nodeIndex) {
+  private boolean addSheet(LegacyBlockBuilder builder, Digest batch, int batchSize, int nodeIndex) {
     return builder.addBallots(batch, chain.signSheet(batch, "y".repeat(batchSize), nodeIndex));
   }
 
   /** Returns the number of inputs that the block took before it refused one. */
-  private int fillBlock(BiPredicate<BlockBuilder, Integer> addInput) throws InvalidBlockException {
-    BlockBuilder builder = chain.startBlock(chain.getState());
+  private int fillBlock(BiPredicate<LegacyBlockBuilder, Integer> addInput)
+      throws InvalidBlockException {
+    LegacyBlockBuilder builder = chain.startBlock(chain.getState());
     int count = 0;
     while (addInput.test(builder, count)) {
       count++;

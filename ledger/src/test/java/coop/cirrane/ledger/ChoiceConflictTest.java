@@ -240,11 +240,8 @@ class ChoiceConflictTest {
   }
 
   private boolean hasValidSignatures(Evidence evidence) {
-    return chain
-        .ledger()
-        .verifyInputs(
-            chain.getState().epoch(),
-            BlockBody.ofOtherInputs(List.of(), List.of(evidence), List.of()));
+    return chain.verifyBody(
+        chain.getState().epoch(), BlockBody.ofOtherInputs(List.of(), List.of(evidence), List.of()));
   }
 
   @ParameterizedTest
@@ -287,7 +284,7 @@ class ChoiceConflictTest {
     Evidence evidence = found.getFirst();
     assertTrue(hasValidSignatures(evidence));
     LedgerState parent = chain.getState();
-    BlockBuilder builder = chain.startBlock(parent);
+    LegacyBlockBuilder builder = chain.startBlock(parent);
     assertTrue(builder.addEvidence(evidence));
     ExecutedBlock block =
         assertDoesNotThrow(() -> chain.ledger().execute(parent, builder.build().block()));
@@ -407,7 +404,7 @@ class ChoiceConflictTest {
   @Test
   void aLateRecordConflictsOnlyWithTheBatchOfItsDecision() {
     proposal = chain.createProposal(DISPATCH_RULE, "second", "1");
-    BlockBuilder builder = chain.startBlock(chain.getState());
+    LegacyBlockBuilder builder = chain.startBlock(chain.getState());
     assertTrue(builder.addProposal(chain.createProposal(DISPATCH_RULE, "abandoned", "1")));
     assertTrue(builder.addProposal(proposal));
     ExecutedBlock abandoned = builder.build();

@@ -31,7 +31,7 @@ class EpochRequestTest {
   /** Returns whether a block took the request, and then commits the boundary. */
   private boolean requestEpoch(int nodeIndex) {
     openProposal();
-    BlockBuilder builder = chain.startBlock(chain.getState());
+    LegacyBlockBuilder builder = chain.startBlock(chain.getState());
     if (!builder.addRejoin(createRequest(nodeIndex))) {
       return false;
     }
@@ -57,7 +57,7 @@ class EpochRequestTest {
   void aRequestNeedsAnOpenProposalAndABlockHoldsOnlyOne() {
     assertFalse(chain.startBlock(chain.getState()).addRejoin(createRequest(1)));
     openProposal();
-    BlockBuilder builder = chain.startBlock(chain.getState());
+    LegacyBlockBuilder builder = chain.startBlock(chain.getState());
     assertTrue(builder.addRejoin(createRequest(1)));
     assertFalse(builder.addRejoin(createRequest(2)));
   }

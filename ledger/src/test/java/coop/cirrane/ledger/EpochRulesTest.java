@@ -72,7 +72,7 @@ class EpochRulesTest {
     chain.restart();
     assertTrue(chain.getState().hasQueuedWork());
     assertEquals(first, chain.getState().epoch());
-    BlockBuilder builder = chain.startBlock(chain.getState());
+    LegacyBlockBuilder builder = chain.startBlock(chain.getState());
     assertTrue(builder.isBoundary());
     assertFalse(builder.addProposal(chain.createProposal(RULE, "key", "1")));
     assertFalse(builder.addRejoin(createRejoin(0, 1)));
@@ -134,7 +134,7 @@ class EpochRulesTest {
             .toList());
     assertFalse(chain.getState().findBatch(oldBatches.getFirst()).orElseThrow().hasSheet(0));
     assertEquals(4_500, chain.getState().getOpenProposalCount());
-    BlockBuilder builder = chain.startBlock(chain.getState());
+    LegacyBlockBuilder builder = chain.startBlock(chain.getState());
     builder.addBallots(oldBatches.getFirst(), oldRecord);
     assertFalse(chain.ledger().verifySignatures(chain.getState().epoch(), builder.build().block()));
     assertEquals(
@@ -366,7 +366,7 @@ class EpochRulesTest {
           assertFalse(builder.addRejoin(createRejoin(1, 2)));
           assertFalse(builder.addRejoin(createRejoin(5, 1)));
         });
-    BlockBuilder builder = chain.startBlock(chain.getState());
+    LegacyBlockBuilder builder = chain.startBlock(chain.getState());
     assertFalse(builder.addRejoin(createRejoin(1, 1)));
     assertTrue(builder.addRejoin(createRejoin(1, 2)));
   }

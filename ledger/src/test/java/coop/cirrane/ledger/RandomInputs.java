@@ -39,8 +39,9 @@ public final class RandomInputs {
     Epoch epoch = parent.epoch();
     int nodeCount = epoch.snapshot().nodeCount();
     timeMs += random.nextInt(1_000);
-    BlockBuilder builder =
-        ledger.startBlock(parent, parent.view() + 1, random.nextInt(nodeCount), timeMs);
+    LegacyBlockBuilder builder =
+        (LegacyBlockBuilder)
+            ledger.startBlock(parent, parent.view() + 1, random.nextInt(nodeCount), timeMs);
     for (int count = random.nextInt(12); count > 0; count--) {
       offeredProposals.add(createProposal());
       builder.addProposal(offeredProposals.getLast());

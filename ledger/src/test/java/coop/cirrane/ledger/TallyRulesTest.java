@@ -152,7 +152,7 @@ class TallyRulesTest {
   void chargesALaterSheetToOneSignerThatHasAToken() {
     int size = (int) (BallotLimits.BURST_MS / BallotLimits.MIN_TOKEN_INTERVAL_MS) + 3;
     Digest batch = openRules(size);
-    BlockBuilder builder = chain.startBlock(chain.getState());
+    LegacyBlockBuilder builder = chain.startBlock(chain.getState());
     for (int count = 1; count <= size; count++) {
       String choices = "y".repeat(count) + "-".repeat(size - count);
       assertEquals(count < size, builder.addBallots(batch, chain.signSheet(batch, choices, 0)));
@@ -164,7 +164,7 @@ class TallyRulesTest {
   void boundsVerificationCostPerBlock() {
     TestChain uniform = createUniformChain(300, 1);
     Digest batch = uniform.openBatch(uniform.createProposal(RULE, "key", "1"));
-    BlockBuilder builder = uniform.startBlock(uniform.getState());
+    LegacyBlockBuilder builder = uniform.startBlock(uniform.getState());
     long admittedCount =
         IntStream.range(0, 150)
             .filter(

@@ -5,8 +5,11 @@ import static com.google.common.base.Preconditions.checkState;
 import coop.cirrane.core.ballot.BallotRecord;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockBody;
+import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -102,12 +105,23 @@ public final class TestChain implements ProposalChain {
     ledger = new StateMachine(network.genesis(), network.scheme(), store, latestRulesVersion);
   }
 
-  public BlockBuilder startBlock(LedgerState parent) {
+  public LegacyBlockBuilder startBlock(LedgerState parent) {
+    return (LegacyBlockBuilder) startAnyBlock(parent);
+  }
+
+  /** Unlike {@link #startBlock}, it also works under rules version 4. */
+  public BlockBuilder startAnyBlock(LedgerState parent) {
     return ledger.startBlock(parent, parent.view() + 1, leaderIndex, timeMs);
   }
 
+  /** Returns whether a block of {@code epoch} with this body has only valid signatures. */
+  public boolean verifyBody(Epoch epoch, BlockBody body) {
+    BlockHeader header = startBlock(getState()).build().block().header();
+    return ledger.verifySignatures(epoch, Block.create(body, _ -> header));
+  }
+
   /** Makes {@code builder} accept all that a valid block may hold, as a faulty leader can. */
-  public static void liftLeaderLimits(BlockBuilder builder) {
+  public static void liftLeaderLimits(LegacyBlockBuilder builder) {
     try {
       Field field = builder.getClass().getDeclaredField("ballots");
       Method method = field.getType().getDeclaredMethod("liftLeaderLimits");
@@ -131,8 +145,15 @@ public final class TestChain implements ProposalChain {
   }
 
   /** Builds a child of the finalized state and commits it with a head. */
-  public ExecutedBlock commitBlock(Consumer<BlockBuilder> addInputs) {
-    BlockBuilder builder = startBlock(getState());
+  public ExecutedBlock commitBlock(Consumer<LegacyBlockBuilder> addInputs) {
+    LegacyBlockBuilder builder = startBlock(getState());
+    addInputs.accept(builder);
+    return commit(builder.build());
+  }
+
+  /** Like {@link #commitBlock}, for any rules version. */
+  public ExecutedBlock commitAnyBlock(Consumer<BlockBuilder> addInputs) {
+    BlockBuilder builder = startAnyBlock(getState());
     addInputs.accept(builder);
     return commit(builder.build());
   }
@@ -145,7 +166,7 @@ public final class TestChain implements ProposalChain {
 
   @Override
   public ExecutedBlock commitEmptyBlock() {
-    return commitBlock(_ -> {});
+    return commitAnyBlock(_ -> {});
   }
 
   /**
@@ -178,7 +199,7 @@ public final class TestChain implements ProposalChain {
   /** Commits a block that opens {@code proposals}, and returns its batch's opening hash. */
   @Override
   public Digest openBatch(SignedProposal... proposals) {
-    return commitBlock(
+    return commitAnyBlock(
             builder -> {
               for (SignedProposal proposal : proposals) {
                 checkState(
@@ -234,7 +255,7 @@ public final class TestChain implements ProposalChain {
 
   @Override
   public int openUntilRefused(Stream<SignedProposal> proposals) {
-    BlockBuilder builder = startBlock(getState());
+    LegacyBlockBuilder builder = startBlock(getState());
     long count = proposals.takeWhile(builder::addProposal).count();
     commit(builder.build());
     return (int) count;

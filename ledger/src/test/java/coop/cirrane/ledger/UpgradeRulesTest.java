@@ -34,7 +34,7 @@ class UpgradeRulesTest {
     chain.installRelease(RulesVersion.SECOND);
     assertTrue(chain.getState().needsUpgrade() && chain.getState().hasQueuedWork());
 
-    BlockBuilder builder = chain.startBlock(chain.getState());
+    LegacyBlockBuilder builder = chain.startBlock(chain.getState());
     assertFalse(builder.addProposal(chain.createProposal(RULE, "key", "2")));
     assertFalse(builder.addBallots(batch, chain.signSheet(batch, "y", 0, 1, 2, 3, 4)));
     assertFalse(builder.addWithdrawal(chain.network().createWithdrawal(open)));
@@ -104,7 +104,7 @@ class UpgradeRulesTest {
     Digest passing = chain.openBatch(chain.createProposal(RULE, "late", "1"));
     chain.openBatch(chain.createProposal(RULE, "overdue", "1"));
     chain.advanceTime(61_000);
-    BlockBuilder builder = chain.startBlock(chain.getState());
+    LegacyBlockBuilder builder = chain.startBlock(chain.getState());
     assertTrue(builder.addBallots(passing, chain.signSheet(passing, "y", 0, 1, 2, 3, 4)));
     Block notarized = builder.build().block();
 

@@ -69,7 +69,7 @@ class Version3RulesTest {
   void aLeaderRefusesOnlyTheBallotsThatWouldDecideTooMuch(int rulesVersion) {
     chain = createChain(rulesVersion);
     List<Digest> hashes = openBacklog();
-    BlockBuilder builder = chain.startBlock(chain.getState());
+    LegacyBlockBuilder builder = chain.startBlock(chain.getState());
     for (Digest hash : hashes.subList(0, 8)) {
       assertTrue(builder.addBallots(hash, chain.signSheet(hash, "y", 3)));
     }
@@ -138,49 +138,31 @@ class Version3RulesTest {
     return withdrawals;
   }
 
-  private boolean isWithinExpiryLimit(ExecutedBlock built) throws InvalidBlockException {
-    return chain.ledger().executeWithinExpiryLimit(chain.getState(), built.block()).isPresent();
-  }
-
   @ParameterizedTest(name = "rulesVersion={0}, batchCount={1}")
-  @CsvSource({"3, 64, true", "3, 65, false", "2, 65, true"})
-  void aVoterAppliesTheExpiryLimitToWithdrawalsFromVersion3On(
-      int rulesVersion, int batchCount, boolean expected) throws InvalidBlockException {
+  @CsvSource({"3, 64", "3, 65", "2, 65"})
+  void historyMayExceedTheExpiryLimitOfALeader(int rulesVersion, int batchCount)
+      throws InvalidBlockException {
     chain = createChain(rulesVersion);
     List<Withdrawal> withdrawals = openOverdueBatches(batchCount);
-    BlockBuilder builder = chain.startBlock(chain.getState());
+    LegacyBlockBuilder builder = chain.startBlock(chain.getState());
     TestChain.liftLeaderLimits(builder);
     withdrawals.forEach(withdrawal -> assertTrue(builder.addWithdrawal(withdrawal)));
     ExecutedBlock built = builder.build();
 
-    assertEquals(expected, isWithinExpiryLimit(built));
     assertEquals(
         built.entries(), chain.ledger().execute(chain.getState(), built.block()).entries());
-  }
-
-  /** A leader adds withdrawals between its ballots, and a voter admits them last. */
-  @Test
-  void anHonestBlockWithBallotsAndWithdrawalsIsWithinTheExpiryLimit() throws InvalidBlockException {
-    List<Withdrawal> withdrawals = openOverdueBatches(70);
-    List<Digest> hashes = chain.getState().getBatches().stream().map(Batch::openingHash).toList();
-    BlockBuilder builder = chain.startBlock(chain.getState());
-    assertTrue(builder.addBallots(hashes.getLast(), chain.signSheet(hashes.getLast(), "y", 0)));
-    assertEquals(65, withdrawals.stream().filter(builder::addWithdrawal).count());
-    assertTrue(builder.addBallotSet(chain.signSet(1, Map.of(hashes.getFirst(), "y"))));
-
-    assertTrue(isWithinExpiryLimit(builder.build()));
   }
 
   @Test
   void theExpiryLimitDelaysNoWithdrawalUntilTheDeadlineHasPassed() {
     List<Withdrawal> withdrawals = chain.openWithdrawableBatches(65);
     chain.advanceTime(60_000);
-    BlockBuilder builder = chain.startBlock(chain.getState());
+    LegacyBlockBuilder builder = chain.startBlock(chain.getState());
     assertTrue(withdrawals.stream().allMatch(builder::addWithdrawal));
   }
 
   @Test
-  void aBlockWithdrawsTwoMebibytesOfLargeProposalsAndAnySmallOnes() throws InvalidBlockException {
+  void aBlockWithdrawsTwoMebibytesOfLargeProposalsAndAnySmallOnes() {
     List<Withdrawal> withdrawals = new ArrayList<>();
     for (int index = 0; index < 130; index++) {
       int byteCount = index < 129 ? 16 << 10 : 8 << 10;
@@ -190,17 +172,16 @@ class Version3RulesTest {
       chain.openBatch(signed);
       withdrawals.add(chain.network().createWithdrawal(signed));
     }
-    BlockBuilder builder = chain.startBlock(chain.getState());
+    LegacyBlockBuilder builder = chain.startBlock(chain.getState());
     assertEquals(
         List.of(withdrawals.get(128)),
         withdrawals.stream().filter(withdrawal -> !builder.addWithdrawal(withdrawal)).toList());
-    assertTrue(isWithinExpiryLimit(builder.build()));
   }
 
   @Test
   void aRefusedSetLeavesNoWorkForTheNextSet() {
     List<Digest> hashes = openBacklog();
-    BlockBuilder builder = chain.startBlock(chain.getState());
+    LegacyBlockBuilder builder = chain.startBlock(chain.getState());
     assertFalse(builder.addBallotSet(chain.signSet(3, Maps.toMap(hashes, _ -> "y"))));
     assertTrue(builder.addBallotSet(chain.signSet(4, Map.of(hashes.getFirst(), "y"))));
   }
@@ -212,7 +193,7 @@ class Version3RulesTest {
     chain = createChain(rulesVersion);
     BallotSet first = signWholeBacklog();
     BallotSet second = signWholeBacklog();
-    BlockBuilder builder = chain.startBlock(chain.getState());
+    LegacyBlockBuilder builder = chain.startBlock(chain.getState());
 
     assertEquals(rulesVersion == 2, builder.addBallotSet(first));
     assertFalse(builder.addBallotSet(second));

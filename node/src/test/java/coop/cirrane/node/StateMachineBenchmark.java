@@ -13,10 +13,10 @@ import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.crypto.ModelledSignatureScheme;
 import coop.cirrane.ledger.Batch;
-import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.LegacyBlockBuilder;
 import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.execution.StateMachine;
@@ -136,7 +136,8 @@ class StateMachineBenchmark {
       Ledger ledger, Optional<Batch> previousBatch, int batchSize, boolean hasDistinctSheets) {
     LedgerState state = ledger.getFinalizedState();
     timeMs += 100;
-    BlockBuilder builder = ledger.startBlock(state, state.view() + 1, 0, timeMs);
+    LegacyBlockBuilder builder =
+        (LegacyBlockBuilder) ledger.startBlock(state, state.view() + 1, 0, timeMs);
     for (int count = 0; count < batchSize; count++) {
       assertTrue(builder.addProposal(createProposal()));
     }

@@ -59,7 +59,7 @@ class ExecutionLimitsTest {
     TestChain chain =
         new TestChain(
             TestNetwork.createModelled(10, 10, 10, 10).withRulesVersion(RulesVersion.LATEST));
-    chain.commitBlock(
+    chain.commitAnyBlock(
         builder ->
             IntStream.range(0, 4)
                 .forEach(
@@ -103,7 +103,7 @@ class ExecutionLimitsTest {
   /** Returns the inputs that pass the page's values, of about 1 MiB. */
   private static Consumer<BlockBuilder> openLargePage(TestChain chain) {
     long firstNumber = ((EngineState) chain.getState()).nextNumber();
-    chain.commitBlock(
+    chain.commitAnyBlock(
         builder -> {
           for (long number = firstNumber; number < firstNumber + 64; number++) {
             assertTrue(

@@ -79,7 +79,7 @@ public final class SafetyFixture {
           chain,
           11,
           0,
-          addInputs -> chain.commitBlock(builder -> addInputs.accept((EngineBuilder) builder)));
+          addInputs -> chain.commitAnyBlock(builder -> addInputs.accept((EngineBuilder) builder)));
     } else {
       chain.approveProposals(
           chain.createProposal(ProposalType.WEIGHT_CHANGE, TestNetwork.getNodeId(1), "11"));

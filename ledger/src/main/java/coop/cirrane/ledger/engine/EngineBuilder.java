@@ -1,21 +1,13 @@
 package coop.cirrane.ledger.engine;
 
-import coop.cirrane.core.ballot.BallotRecord;
-import coop.cirrane.core.ballot.BallotSet;
-import coop.cirrane.core.ballot.LateBallots;
 import coop.cirrane.core.block.NumberedWithdrawal;
-import coop.cirrane.core.block.Rejoin;
-import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.ledger.BlockBuilder;
 import java.util.OptionalLong;
 
-/**
- * A leader's block of rules version 4. Records and fences go to {@link #executor}, and the inputs
- * that only earlier versions have are refused.
- */
+/** A leader's block of rules version 4. Records and fences go to {@link #executor}. */
 public record EngineBuilder(EngineState parent, BlockExecutor executor, long view, int leaderIndex)
     implements BlockBuilder {
   @Override
@@ -43,26 +35,6 @@ public record EngineBuilder(EngineState parent, BlockExecutor executor, long vie
   @Override
   public boolean addEvidence(Evidence evidence) {
     return executor.addEvidence(evidence);
-  }
-
-  @Override
-  public boolean addBallots(Digest openingHash, BallotRecord record) {
-    return false;
-  }
-
-  @Override
-  public boolean addBallotSet(BallotSet set) {
-    return false;
-  }
-
-  @Override
-  public boolean addLateBallots(LateBallots record) {
-    return false;
-  }
-
-  @Override
-  public boolean addRejoin(Rejoin rejoin) {
-    return false;
   }
 
   @Override

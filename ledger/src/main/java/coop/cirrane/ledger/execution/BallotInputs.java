@@ -82,7 +82,6 @@ final class BallotInputs {
   private final ExpiryBudget withdrawalBudget;
 
   private boolean hasLeaderLimits = true;
-  private boolean exceedsExpiryLimit;
 
   @SuppressWarnings("UnusedVariable") // See Tally.prefetchRow.
   private long prefetchedBits;
@@ -124,14 +123,6 @@ final class BallotInputs {
     if (parent.epoch().rulesVersion() < RulesVersion.THIRD) {
       maxWork = Long.MAX_VALUE;
     }
-  }
-
-  /**
-   * Returns whether an honest leader would have refused one of the withdrawals. A replay admits all
-   * ballots first, so it charges only batches that the leader charged too.
-   */
-  boolean exceedsExpiryLimit() {
-    return exceedsExpiryLimit;
   }
 
   /** Adds the record, or returns why the block cannot hold it. */
@@ -392,11 +383,8 @@ final class BallotInputs {
       return rejection.map(Rejection::message);
     }
     BatchSummary batch = location.orElseThrow().batch();
-    if (!chargeWithdrawal(batch, location.orElseThrow().position())) {
-      if (hasLeaderLimits) {
-        return Optional.of("the withdrawals decide more than one block should");
-      }
-      exceedsExpiryLimit = true;
+    if (!chargeWithdrawal(batch, location.orElseThrow().position()) && hasLeaderLimits) {
+      return Optional.of("the withdrawals decide more than one block should");
     }
     BatchUpdate update = registerUpdate(batch);
     if (!update.addWithdrawal(location.orElseThrow().position(), withdrawal)) {

@@ -16,16 +16,15 @@ import coop.cirrane.core.block.UpgradeConsent;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
-import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.OffenseKind;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
-import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.InvalidBlockException;
 import coop.cirrane.ledger.LedgerLimits;
+import coop.cirrane.ledger.LegacyBlockBuilder;
 import coop.cirrane.ledger.state.Admissions;
 import coop.cirrane.ledger.state.ChainState;
 import coop.cirrane.ledger.state.EpochRequests;
@@ -44,7 +43,7 @@ import java.util.Optional;
  * Admits the inputs of one block. A leader offers it candidates and skips those that it refuses; a
  * follower replays a block's body through it, and any refusal makes the block invalid.
  */
-final class BlockAssembler implements BlockBuilder {
+final class BlockAssembler implements LegacyBlockBuilder {
   private final ChainState parent;
   private final long view;
   private final int leaderIndex;
@@ -255,11 +254,6 @@ final class BlockAssembler implements BlockBuilder {
           addRejoin(rejoin),
           "a rejoin is a duplicate, names no node, requests an epoch too early, or is in a boundary block");
     }
-  }
-
-  /** Before rules version 3, honest leaders of release 2ccc73b2 can exceed the limit. */
-  boolean exceedsExpiryLimit() {
-    return ballots.exceedsExpiryLimit() && parent.epoch().rulesVersion() >= RulesVersion.THIRD;
   }
 
   /** Executes the admitted body of {@code block}, and compares the resulting header. */

@@ -59,15 +59,6 @@ final class LegacyRules implements Rules {
     return admitBlock(parent, block).replayBlock(block);
   }
 
-  @Override
-  public Optional<ExecutedBlock> executeWithinExpiryLimit(LedgerState parent, Block block)
-      throws InvalidBlockException {
-    BlockAssembler assembler = admitBlock(parent, block);
-    return assembler.exceedsExpiryLimit()
-        ? Optional.empty()
-        : Optional.of(assembler.replayBlock(block));
-  }
-
   private BlockAssembler admitBlock(LedgerState parent, Block block) throws InvalidBlockException {
     ChainState state = checkCurrent(parent);
     BlockHeader header = block.header();
@@ -189,15 +180,6 @@ final class LegacyRules implements Rules {
     }
   }
 
-  @Override
-  public boolean verifyRemainder(Epoch epoch, Block block, BlockBody remainder) {
-    try {
-      return isWithinBallotCost(block.getBody()) && verifyInputs(epoch, remainder);
-    } catch (DecodingException e) {
-      return false;
-    }
-  }
-
   private static boolean isWithinBallotCost(BlockBody body) {
     long ballotCost =
         body.ballots().stream()
@@ -208,8 +190,7 @@ final class LegacyRules implements Rules {
     return ballotCost <= LedgerLimits.MAX_BALLOT_COST;
   }
 
-  @Override
-  public boolean verifyInputs(Epoch epoch, BlockBody body) {
+  private boolean verifyInputs(Epoch epoch, BlockBody body) {
     SignatureScheme scheme = context.scheme;
     Digest ledgerId = context.genesis.ledgerId();
     return isWithinBallotCost(body)

@@ -1,7 +1,6 @@
 package coop.cirrane.ledger.execution;
 
 import coop.cirrane.core.block.Block;
-import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.ledger.BlockBuilder;
@@ -16,14 +15,7 @@ interface Rules {
 
   ExecutedBlock execute(LedgerState parent, Block block) throws InvalidBlockException;
 
-  Optional<ExecutedBlock> executeWithinExpiryLimit(LedgerState parent, Block block)
-      throws InvalidBlockException;
-
   boolean verifySignatures(Epoch epoch, Block block);
-
-  boolean verifyRemainder(Epoch epoch, Block block, BlockBody remainder);
-
-  boolean verifyInputs(Epoch epoch, BlockBody body);
 
   BlockBuilder startBlock(LedgerState parent, long view, int leaderIndex, long timestampMs);
 

@@ -3,7 +3,6 @@ package coop.cirrane.ledger.execution;
 import static com.google.common.base.Preconditions.checkState;
 
 import coop.cirrane.core.block.Block;
-import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.EpochTransition;
@@ -123,24 +122,8 @@ public final class StateMachine implements Ledger {
   }
 
   @Override
-  public Optional<ExecutedBlock> executeWithinExpiryLimit(LedgerState parent, Block block)
-      throws InvalidBlockException {
-    return rules.executeWithinExpiryLimit(parent, block);
-  }
-
-  @Override
   public boolean verifySignatures(Epoch epoch, Block block) {
     return rules.verifySignatures(epoch, block);
-  }
-
-  @Override
-  public boolean verifyRemainder(Epoch epoch, Block block, BlockBody remainder) {
-    return rules.verifyRemainder(epoch, block, remainder);
-  }
-
-  @Override
-  public boolean verifyInputs(Epoch epoch, BlockBody body) {
-    return rules.verifyInputs(epoch, body);
   }
 
   @Override

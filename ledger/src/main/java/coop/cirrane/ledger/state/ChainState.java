@@ -1,7 +1,6 @@
 package coop.cirrane.ledger.state;
 
 import com.google.common.collect.Collections2;
-import com.google.common.collect.Iterators;
 import coop.cirrane.core.api.QuotaStatus;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.Digest;
@@ -30,7 +29,6 @@ import coop.cirrane.ledger.tally.Tally;
 import coop.cirrane.ledger.terms.BatchTerms;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -328,24 +326,6 @@ public final class ChainState implements LedgerState {
   }
 
   @Override
-  public Iterator<Batch> iterateBatchesNewestFirst() {
-    return Iterators.transform(
-        Iterators.filter(
-            batches.byHeight().descendingMap().values().iterator(), batch -> !isVoid(batch)),
-        this::createView);
-  }
-
-  @Override
-  public Iterator<Batch> iterateOpenBatchesByDeadline() {
-    return Iterators.transform(
-        Iterators.filter(
-            Iterators.transform(
-                batches.deadlines().iterator(), timer -> batches.getBatch(timer.height())),
-            batch -> !isVoid(batch)),
-        this::createView);
-  }
-
-  @Override
   public Optional<KeyValue> findValue(String type, String key) {
     return KeyValue.findInTable(overlay, type, key);
   }
@@ -376,7 +356,7 @@ public final class ChainState implements LedgerState {
         || getEpochRequests().requestedEpoch() == epoch.number();
   }
 
-  @Override
+  /** Returns whether a child block with this time may hold a node's request for a new epoch. */
   public boolean acceptsEpochRequest(int nodeIndex, long timestampMs) {
     return !epoch.isVersion1()
         && !isBoundaryDue()

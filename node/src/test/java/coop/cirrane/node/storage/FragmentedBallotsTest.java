@@ -10,7 +10,7 @@ import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.LegacyReceipt;
 import coop.cirrane.core.receipt.ReceiptVerifier;
-import coop.cirrane.ledger.BlockBuilder;
+import coop.cirrane.ledger.LegacyBlockBuilder;
 import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.archive.LedgerArchive;
@@ -66,7 +66,7 @@ class FragmentedBallotsTest {
     int recordCount = 0;
     for (int blockCount = 0; blockCount < 40; blockCount++) {
       chain.advanceTime(25);
-      BlockBuilder builder = chain.startBlock(chain.getState());
+      LegacyBlockBuilder builder = chain.startBlock(chain.getState());
       while (builder.addBallots(batch, signPosition(chain, batch, recordCount, 0))) {
         recordCount++;
       }

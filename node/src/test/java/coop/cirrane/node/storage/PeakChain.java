@@ -15,9 +15,9 @@ import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.crypto.ModelledSignatureScheme;
 import coop.cirrane.ledger.BallotLimits;
-import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerStore;
+import coop.cirrane.ledger.LegacyBlockBuilder;
 import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
 import java.util.ArrayDeque;
@@ -136,7 +136,7 @@ final class PeakChain {
   }
 
   /** Nine tenths of the nodes are in a batch's first aggregate, and the others in a second. */
-  private void addAggregates(BlockBuilder builder) {
+  private void addAggregates(LegacyBlockBuilder builder) {
     for (Answers answers : pending) {
       long age = (chain.getTimeMs() - answers.openedMs) / BLOCK_INTERVAL_MS;
       if (age == 2 || age == 5) {
@@ -151,7 +151,7 @@ final class PeakChain {
   }
 
   /** Each node signs at twice its token interval. */
-  private void addSets(BlockBuilder builder) {
+  private void addSets(LegacyBlockBuilder builder) {
     Epoch epoch = chain.getState().epoch();
     for (int node = 0; node < NODE_COUNT; node++) {
       if (chain.getTimeMs() - lastSetMs[node]

@@ -21,10 +21,10 @@ import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.crypto.BlsGroupSigner;
 import coop.cirrane.crypto.Ed25519Signer;
-import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.LegacyBlockBuilder;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -205,7 +205,8 @@ final class SyntheticLedger {
       return;
     }
     long startNs = getCpuTimeNs();
-    BlockBuilder builder = ledger.startBlock(parent, parent.view() + 1, 0, timeMs);
+    LegacyBlockBuilder builder =
+        (LegacyBlockBuilder) ledger.startBlock(parent, parent.view() + 1, 0, timeMs);
     proposals.forEach(proposal -> checkState(builder.addProposal(proposal)));
     ballots.forEach(
         batch ->

@@ -1,7 +1,6 @@
 package coop.cirrane.simulation.cluster;
 
 import coop.cirrane.core.block.Block;
-import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
@@ -61,12 +60,6 @@ record MeteredLedger(Ledger ledger, SimulatedDisk disk, CostModel costs, Process
     return chargeExecution(ledger.execute(parent, block));
   }
 
-  @Override
-  public Optional<ExecutedBlock> executeWithinExpiryLimit(LedgerState parent, Block block)
-      throws InvalidBlockException {
-    return ledger.executeWithinExpiryLimit(parent, block).map(this::chargeExecution);
-  }
-
   private ExecutedBlock chargeExecution(ExecutedBlock executed) {
     if (executed instanceof BlockOutcome outcome) {
       processor.charge(costs.ballotRecordNs() * outcome.ballotCount());
@@ -77,16 +70,6 @@ record MeteredLedger(Ledger ledger, SimulatedDisk disk, CostModel costs, Process
   @Override
   public boolean verifySignatures(Epoch epoch, Block block) {
     return ledger.verifySignatures(epoch, block);
-  }
-
-  @Override
-  public boolean verifyRemainder(Epoch epoch, Block block, BlockBody remainder) {
-    return ledger.verifyRemainder(epoch, block, remainder);
-  }
-
-  @Override
-  public boolean verifyInputs(Epoch epoch, BlockBody body) {
-    return ledger.verifyInputs(epoch, body);
   }
 
   @Override

@@ -23,13 +23,13 @@ import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
-import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.InMemoryLedgerStore;
 import coop.cirrane.ledger.InvalidBlockException;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.LedgerStore;
+import coop.cirrane.ledger.LegacyBlockBuilder;
 import coop.cirrane.ledger.execution.StateMachine;
 import java.time.Duration;
 import java.util.Collection;
@@ -133,11 +133,12 @@ public final class ReleasedHistory {
   }
 
   @CanIgnoreReturnValue
-  private Digest addBlock(Consumer<BlockBuilder> addInputs) {
+  private Digest addBlock(Consumer<LegacyBlockBuilder> addInputs) {
     Epoch epoch = tip.epoch();
     long view = tip.view() + 1;
     int leaderIndex = new Schedule(epoch).getLeader(Views.getWindow(view));
-    BlockBuilder builder = ledger.startBlock(tip, view, leaderIndex, cluster.getWallTimeMs());
+    LegacyBlockBuilder builder =
+        (LegacyBlockBuilder) ledger.startBlock(tip, view, leaderIndex, cluster.getWallTimeMs());
     addInputs.accept(builder);
     ExecutedBlock executed = builder.build();
     Block block = executed.block();
