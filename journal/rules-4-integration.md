@@ -10,7 +10,7 @@
 
 The price is two paths for a while. `BatchState`, `BatchEffects`, `LegacyInputPipeline` and the old inputs of `BlockBuilder` exist only for that, and go with the old path.
 
-## What runs
+## What ran before the switch
 
 The simulator runs a version 4 genesis and the upgrade by consent. `StartupChecks` refuses such a genesis on a real node, which would start and never vote.
 
@@ -22,7 +22,7 @@ The simulator runs a version 4 genesis and the upgrade by consent. `StartupCheck
 
 So it is no faster yet. The simulator charges nothing for the search of history that version 4 removes.
 
-## What a real node still lacks
+## What a real node lacked then
 
 | Part | Gap |
 | --- | --- |
@@ -34,3 +34,16 @@ So it is no faster yet. The simulator charges nothing for the search of history 
 | Evidence | No node keeps or forwards another's record, or submits a pair. Consensus votes have no table on disk, and nullifications are not stored. |
 | Upgrade | Nothing calls `Replica.consentToUpgrade`, and `status` shows no missing weight. It was not run under random faults. By reading, the searches of closed epochs can call `Block.getBody` on a body of parts. |
 | Tests | No recorded chain pins the hashes of version 4. The caster was not run after a checkpoint. `bin/mutation-test core` lists no reasons for the new verifier's survivors. |
+
+## The switch
+
+| Option | Remark |
+| --- | --- |
+| Close each gap under a version 4 genesis, then change the default | Every test would have needed both paths for a while, and the deletion would have come last |
+| **Change the default first, on a branch, and let the tests fail** | Chosen. Each failing test named a gap. The branch always compiled, and became `main` only with all checks passing. |
+
+Real nodes passed a proposal ten minutes after the work on the gaps began. [one-ballot-path.md](one-ballot-path.md), [policy-on-pages.md](policy-on-pages.md),
+[receipt-cost.md](receipt-cost.md) and [reads-at-one-height.md](reads-at-one-height.md) describe the parts, and [rules-4-at-600-nodes.md](rules-4-at-600-nodes.md) what only many nodes showed.
+The header log is still never pruned.
+
+The tests of governance, identities and byte budgets had run only on the old executor. `ProposalChain` now runs them under both versions; they found no difference.
