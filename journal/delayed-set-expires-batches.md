@@ -10,4 +10,4 @@
 
 ## Under rules version 4
 
-An expiry reads no proposal, so one block expires all 150 of the test. `LargeDecisionsTest.aDelayedRecordMakesNoExpiryReadAProposal` counts the bytes read: 0, and 52 MB with a planted read.
+An expiry reads no proposal, so one block expires all 150 of the test. `LargeDecisionsTest.aDelayedRecordMakesNoExpiryReadAProposal` counts the bytes read: 0, and 17 MB with a planted read.

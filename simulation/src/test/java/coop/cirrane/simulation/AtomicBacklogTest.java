@@ -200,7 +200,9 @@ class AtomicBacklogTest extends ClusterTest {
 
     client.waitUntilSettled(TIMEOUT);
     assertEquals(Outcome.PASSED, getDecision(timely).outcome());
-    assertTrue(getEntry(timely).index() < 750, "index " + getEntry(timely).index());
+    // Its ballots were cast 200 ms before the others' deadline.
+    long delayMs = getDecision(timely).count().orElseThrow().countedMs() - (deadlineMs - 200);
+    assertTrue(delayMs < 500, "counted after " + delayMs + " ms");
   }
 
   @Test

@@ -19,12 +19,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LargeDecisionsTest extends ClusterTest {
   private static final int PROPOSAL_COUNT = 150;
 
-  private Choice choice = Choice.BLANK;
   private long initialReadByteCount;
 
   /** Returns the common deadline. Member 1 has the last proposal, and member 0 the others. */
   private long openBacklog() {
-    start(createOptions(1, 4).setRegionIndexes(_ -> 0).setVotePattern((_, _) -> choice));
+    start(createOptions(1, 4).setRegionIndexes(_ -> 0).setVotePattern((_, _) -> Choice.BLANK));
     String value = "1".repeat(Limits.MAX_VALUE_BYTES);
     List<KeyChange> changes =
         IntStream.range(0, 7)
@@ -76,8 +75,8 @@ class LargeDecisionsTest extends ClusterTest {
     long deadlineMs = openBacklog();
     cluster.advanceTime(Duration.ofMillis(deadlineMs - marginMs - cluster.getWallTimeMs()));
     cluster.getNodes().forEach(node -> node.setSignerDelayMs(110));
-    choice = Choice.YES;
-    getFollowers().getFirst().reevaluateBallots();
+
+    getFollowers().getFirst().castChoices(client.getProposals(), Choice.YES);
 
     client.getProposals().forEach(proposal -> assertOutcome(Outcome.EXPIRED, proposal));
     assertNoProposalIsRead();
@@ -88,9 +87,9 @@ class LargeDecisionsTest extends ClusterTest {
     long deadlineMs = openBacklog();
     cluster.advanceTime(Duration.ofMillis(deadlineMs - 1_200 - cluster.getWallTimeMs()));
     cluster.getNodes().forEach(node -> node.setSignerDelayMs(110));
-    choice = Choice.YES;
+
     getFollowers().getFirst().setSignerDelayMs(1_300);
-    getFollowers().getFirst().reevaluateBallots();
+    getFollowers().getFirst().castChoices(client.getProposals(), Choice.YES);
 
     client.getProposals().forEach(proposal -> assertOutcome(Outcome.EXPIRED, proposal));
     assertNoProposalIsRead();
