@@ -62,7 +62,7 @@ export function createKeyPage(query, signal) {
     return [
       createSection(
         "Now",
-        createProofNote(answer, state ? "This value and schedule" : "That no passed proposal has set this key"),
+        createProofNote(answer, state ? "this value and schedule" : "that no passed proposal has set this key"),
         createFields(fields),
         isGovernance && createGovernanceNote({ type, key }, await fetchEpoch("current")),
       ),
@@ -78,7 +78,7 @@ export function createKeyPage(query, signal) {
         ...(history instanceof HTMLElement
           ? [history]
           : [
-              createProofNote(answer, "These versions, and that none between them is omitted,"),
+              createProofNote(answer, "these versions, and that none between them is omitted"),
               ...createHistory(history),
             ]),
         createControls(createLink("search", { type, key }, "All proposals for this key, whatever their outcome")),

@@ -32,7 +32,7 @@ export async function readProved(method, ...parameters) {
  */
 export function createProofNote({ time_ms, isAnchored }, subject) {
   const content = isAnchored
-    ? [createBadge("valid", "proved"), ` ${subject} at the head of ${formatTime(time_ms)}.`]
+    ? [createBadge("valid", "proved"), ` At the head of ${formatTime(time_ms)}: ${subject}.`]
     : [`Only reported by ${location.host}. `, createLink("trust", {}, "Enter the genesis hash"), " to have it proved."];
   return createElement("p", { className: "note proof" }, ...content);
 }
@@ -50,7 +50,7 @@ export async function readKeyPage({ type, part, cursor, limit }) {
   return {
     keys: answer.keys,
     nextCursor: answer.next_key && `${answer.next_key.type} ${answer.next_key.key}`,
-    note: createProofNote(answer, "These values, and that no key between them is omitted,"),
+    note: createProofNote(answer, "these values, and that no key between them is omitted"),
   };
 }
 
@@ -71,7 +71,7 @@ async function searchKeys(type, part, cursor, limit) {
   const answer = await readProved("readStates", matches.slice(0, limit));
   const keys = answer.states.filter((state) => state !== undefined);
   const note =
-    keys.length > 0 ? createProofNote(answer, "Each value") : createElement("p", { className: "note proof" });
+    keys.length > 0 ? createProofNote(answer, "each value") : createElement("p", { className: "note proof" });
   note.append(`${keys.length > 0 ? " " : ""}That no other key matches is only reported by ${location.host}.`);
   return { keys, nextCursor: names.next_cursor, note };
 }

@@ -366,7 +366,7 @@ test("only a trusted head refuses what all keys of a past epoch sign", async (co
     forgeHeads(4, (head) => ({ ...head, epoch: 0, snapshot_hash: oldHead.snapshot_hash })),
   );
 
-  assert.match((await readPage(await openTab(context, url), "keys")).text, /proved These values[^]*666/);
+  assert.match((await readPage(await openTab(context, url), "keys")).text, /proved At the head[^]*666/);
   const refused = await readPage(await openTab(context, url, ledgerId, headPath), "keys");
   assert.deepEqual([refused.hasContent, /not proved: head.epoch is 0, expected 1/.test(refused.text)], [false, true]);
   assert.equal(

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { FormatError, parseGenesis, parseHead, VerificationError, verifyProof } from "../src/index.js";
 import { VALUE_PROOF } from "../src/value-formats.js";
@@ -121,4 +122,24 @@ test("names the read's own head, also with a required head", () => {
   const { proof } = cases[0];
   const head = parseHead(Buffer.from(JSON.stringify(proof.head)));
   assert.deepEqual(verifyProof(genesis, Buffer.from(JSON.stringify(proof)), head), verifyDocument(proof));
+});
+
+// Saved from a ledger of rules version 3 after its upgrade. The key p got 1, 2, and then 3, 9 and 4 for 2130, in the
+// order January, June, March.
+test("takes the versions that an upgraded map lacks from the history", () => {
+  /** @param {string} name */
+  const readFile = (name) => readFileSync(new URL(`upgraded/${name}.json`, import.meta.url));
+  /** @type {(bytes: Uint8Array) => any} */
+  const verifyFile = (bytes) => verifyProof(parseGenesis(readFile("genesis")), bytes);
+  const [{ key, value, scheduled, may_have_others }] = verifyFile(readFile("keys")).keys;
+  assert.deepEqual(
+    [key, value, scheduled.map((/** @type {any} */ item) => item.value), may_have_others],
+    ["p", "2", ["3", "4"], undefined],
+  );
+  assert.equal(verifyFile(readFile("past-value")).value, "1");
+  const saved = JSON.parse(readFile("keys").toString());
+  for (const index of saved.proofs.keys()) {
+    const proofs = saved.proofs.filter((/** @type {unknown} */ _, /** @type {number} */ other) => other !== index);
+    assert.throws(() => verifyFile(Buffer.from(JSON.stringify({ ...saved, proofs }))), VerificationError);
+  }
 });
