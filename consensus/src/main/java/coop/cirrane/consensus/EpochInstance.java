@@ -295,10 +295,9 @@ final class EpochInstance {
     shared.clockProbe.tick(
         context,
         voter.hasRefusedBlockTime()
-            || pacemaker.isViewOverdue()
-            || caster.isMissingWindows(targets)
             || (context.leadsWithin(certificates.getCurrentWindow(), Tuning.UPCOMING_WINDOW_COUNT)
-                && !heartbeats.isBusyLeader()));
+                && !heartbeats.isBusyLeader()),
+        pacemaker.isViewOverdue() || caster.isMissingWindows(targets));
     context.requestAdvance();
   }
 

@@ -100,6 +100,32 @@ class StallCostTest extends ClusterTest {
   }
 
   @Test
+  void unanimousRecordsMergeWhileBlocksOpenPagesAndRecordNoBallot() {
+    start(createSkewedOptions(20).setVotePattern((_, _) -> Choice.YES));
+    int voterNumber = listLightNodes().getFirst().getIndex();
+    Set<RangeRecord> sentRecords = new HashSet<>();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, _, message) -> {
+              if (message instanceof Message.Records sent) {
+                sent.records().stream()
+                    .filter(each -> each.getVoterNumber() == voterNumber)
+                    .forEach(each -> sentRecords.add(each.record()));
+              }
+              return !(message instanceof Message.Records
+                  || message instanceof Message.InputEscalation);
+            });
+
+    openPages();
+    // Prompt and late records each have 7 of one page, and a merged one.
+    assertTrue(sentRecords.size() <= 2 * (7 + 1), sentRecords.size() + " records");
+
+    cluster.getNetwork().heal();
+    assertAllBallotsAreRecorded();
+  }
+
+  @Test
   void aStalledNodeResendsItsVotesToAPartOfALargeClusterAtATime() {
     start(createOptions(1, 200));
     SimulatedNode observed = getFollowers().getFirst();

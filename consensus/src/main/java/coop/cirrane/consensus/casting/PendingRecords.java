@@ -34,11 +34,9 @@ final class PendingRecords {
 
   /** Which window of {@link RecordSigner} a record fills until a block holds it. */
   enum Window {
-    /** Other nodes probably sign the same record, and all of them cost one aggregate. */
-    NONE,
-    /** The record has the choices that the policy gave when it saw an opening. */
-    IMMEDIATE,
-    DEFERRED
+    /** The record covers one page, and is a candidate for an aggregate or on a new opening. */
+    SINGLE_PAGE,
+    MERGED
   }
 
   /** One record. It counts toward the limit of its bucket while the signer has it. */

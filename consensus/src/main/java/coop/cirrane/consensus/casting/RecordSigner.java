@@ -58,8 +58,8 @@ final class RecordSigner {
   /** The unrecorded records that all nodes share by weight, beyond one each. */
   private static final int SHARED_WINDOW_SIZE = 512;
 
-  /** The further records on new pages that the blocks in flight need. */
-  private static final int PIPELINE_WINDOW_SIZE = 4;
+  /** The further records of one page that the blocks in flight need. */
+  private static final int PIPELINE_WINDOW_SIZE = 6;
 
   /** Late records with this many ballots show a high rate, at which none is aggregated. */
   private static final int MIN_PACED_LATE_BALLOT_COUNT = 64;
@@ -102,9 +102,9 @@ final class RecordSigner {
     EpochContext context = epoch.context();
     SequencedSet<PageChoices> queue = choices.getQueue(bucket);
     int windowSize = getWindowSize(context);
-    boolean allowsDeferred = records.isWindowOpen(bucket, Window.DEFERRED, windowSize, tip);
+    boolean allowsMerged = records.isWindowOpen(bucket, Window.MERGED, windowSize, tip);
     while (!queue.isEmpty()
-        && (allowsDeferred || !queue.getLast().isFinal)
+        && (allowsMerged || !queue.getLast().isFinal)
         && records.hasCapacity(bucket)) {
       long intervalMs = getIntervalMs(context, bucket);
       long debtMs = Math.max(0, earnedMs[bucket.ordinal()] - context.getNowMs());
@@ -117,18 +117,18 @@ final class RecordSigner {
         scheduleWakeUp(context, waitMs);
         return;
       }
-      boolean allowsImmediate =
-          records.isWindowOpen(bucket, Window.IMMEDIATE, windowSize + PIPELINE_WINDOW_SIZE, tip);
-      if (!allowsDeferred) {
-        if (!allowsImmediate) {
+      boolean allowsSinglePage =
+          records.isWindowOpen(bucket, Window.SINGLE_PAGE, windowSize + PIPELINE_WINDOW_SIZE, tip);
+      if (!allowsMerged) {
+        if (!allowsSinglePage) {
           return;
         }
         queue.addFirst(queue.getLast());
       }
       boolean isSinglePage =
-          !allowsDeferred
-              || (allowsImmediate && debtMs / intervalMs + queue.size() <= BURST_COUNT / 2);
-      if (!signRecord(epoch, tip, bucket, isSinglePage)) {
+          !allowsMerged
+              || (allowsSinglePage && debtMs / intervalMs + queue.size() <= BURST_COUNT / 2);
+      if (!signRecord(epoch, tip, bucket, isSinglePage, allowsSinglePage)) {
         return;
       }
     }
@@ -160,7 +160,11 @@ final class RecordSigner {
 
   /** Returns false if no queued page of {@code tip} has an unsigned choice. */
   private boolean signRecord(
-      CastingEpoch epoch, EngineState tip, TokenBucket bucket, boolean isSinglePage) {
+      CastingEpoch epoch,
+      EngineState tip,
+      TokenBucket bucket,
+      boolean isSinglePage,
+      boolean allowsAggregate) {
     EpochContext context = epoch.context();
     Set<PageChoices> queue = choices.getQueue(bucket);
     List<PageChoices> pages = new ArrayList<>();
@@ -205,14 +209,12 @@ final class RecordSigner {
         && unsigned.countBallots() >= MIN_PACED_LATE_BALLOT_COUNT) {
       latePauseEndMs = context.getNowMs() + (long) LATE_PAUSE_MS_PER_NODE * context.getNodeCount();
     }
-    Window window = isSinglePage && !pages.getFirst().isFinal ? Window.IMMEDIATE : Window.DEFERRED;
-    requestSignature(
-        epoch,
-        new PendingRecord(
-            bucket,
-            isAggregateLikely(context, unsigned, pages) ? Window.NONE : window,
-            unsigned,
-            pages));
+    boolean isAggregated = allowsAggregate && isAggregateLikely(context, unsigned, pages);
+    Window window =
+        isAggregated || (isSinglePage && !pages.getFirst().isFinal)
+            ? Window.SINGLE_PAGE
+            : Window.MERGED;
+    requestSignature(epoch, new PendingRecord(bucket, window, unsigned, pages), isAggregated);
     return true;
   }
 
@@ -237,7 +239,7 @@ final class RecordSigner {
     return builder.build();
   }
 
-  private void requestSignature(CastingEpoch epoch, PendingRecord record) {
+  private void requestSignature(CastingEpoch epoch, PendingRecord record, boolean isAggregated) {
     records.addRecord(record);
     PageChoices lastPage = record.pages.getLast();
     Voter voter = epoch.getVoter();
@@ -249,8 +251,7 @@ final class RecordSigner {
         .filter(page -> page.opening.extension().isEmpty())
         .forEach(fence.chain::provePage);
     fence.requestUnderFence(
-        new BallotRequest.SignRecord(
-            lastPage.getAnchor(voter), record.choices, record.window == Window.NONE),
+        new BallotRequest.SignRecord(lastPage.getAnchor(voter), record.choices, isAggregated),
         result -> onResult(record, result));
   }
 

@@ -31,6 +31,7 @@ public final class ClockProbe {
   private final List<Round> lateRounds = new ArrayList<>();
 
   private @Nullable Round currentRound;
+  private long lastRoundMs = ReplicaContext.NEVER_MS;
   private long dueMs;
   private long offsetMs;
   private boolean hasUnacceptedStep;
@@ -70,8 +71,12 @@ public final class ClockProbe {
     return replica.getNowMs() + intervalMs / 2 + replica.host().getRandom().nextLong(intervalMs);
   }
 
-  /** Ends a round, and starts the next if it is due or {@code isUrgent}. */
-  public void tick(EpochContext context, boolean isUrgent) {
+  /**
+   * Ends a round, and starts the next if it is due or {@code isUrgent}.
+   *
+   * @param isLedgerLate a cause that all nodes share. It starts a round once a second per 64 nodes
+   */
+  public void tick(EpochContext context, boolean isUrgent, boolean isLedgerLate) {
     checkClockStep();
     boolean isAnswered = currentRound != null && currentRound.answers().hasThirdAnswered();
     if (isAnswered) {
@@ -89,13 +94,17 @@ public final class ClockProbe {
       }
       currentRound = null;
     }
+    int intervalFactor = Math.ceilDiv(context.getNodeCount(), 64);
     if (context.selfIndex >= 0
         && (isUrgent
+            || (isLedgerLate
+                && context.getNowMs() - lastRoundMs >= intervalFactor * Tuning.CLOCK_PROBE_ROUND_MS)
             || hasUnacceptedStep
             || isClockWrong()
             || isLinkSlow()
             || context.getNowMs() >= dueMs)) {
-      dueMs = drawDueMs(Tuning.CLOCK_PROBE_INTERVAL_MS * Math.ceilDiv(context.getNodeCount(), 64));
+      lastRoundMs = context.getNowMs();
+      dueMs = drawDueMs(Tuning.CLOCK_PROBE_INTERVAL_MS * intervalFactor);
       Round round =
           new Round(context.getEpochNumber(), context.nextRandomLong(), new PeerClocks(context));
       currentRound = round;

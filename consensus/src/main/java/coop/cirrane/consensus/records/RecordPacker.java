@@ -3,6 +3,7 @@ package coop.cirrane.consensus.records;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.ledger.engine.RecordRefusal;
@@ -11,9 +12,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -77,6 +79,7 @@ public final class RecordPacker {
 
   private final List<PooledRecord> takenRecords = new ArrayList<>();
 
+  private int deduplicatedCount;
   private long spentMs;
 
   RecordPacker(
@@ -165,11 +168,14 @@ public final class RecordPacker {
   }
 
   private void takeSingles(List<PooledRecord> records) {
+    long selectionMs = context.getNowMs();
+    List<PooledRecord> sorted = pool.sortByPriority(records);
     long startMs = context.getNowMs();
-    long endMs = startMs + Math.min(MAX_MS_PER_STEP, MAX_MS_PER_BLOCK - spentMs);
-    boolean hasTime = startMs < endMs;
+    long endMs =
+        pool.computeStepEndMs(selectionMs, Math.min(MAX_MS_PER_STEP, MAX_MS_PER_BLOCK - spentMs));
+    boolean hasTime = spentMs < MAX_MS_PER_BLOCK;
     List<PooledRecord> chunk = new ArrayList<>();
-    for (PooledRecord pooled : pool.sortByPriority(records)) {
+    for (PooledRecord pooled : sorted) {
       List<?> signerBucket = List.of(pooled.signerIndex, pooled.bucket.ordinal());
       if ((hasTime || getCapacity(pooled).selectedCount < RESERVED_RECORD_COUNT)
           && isOfferable(pooled)
@@ -186,10 +192,12 @@ public final class RecordPacker {
     offerSingles(chunk);
     spentMs += context.getNowMs() - startMs;
     removeCopies();
-    // Their other records may be redundant too, and an assessment costs less than a verification.
-    pool.listRecords(pooled -> redundantSigners.get(pooled.signerIndex))
-        .forEach(pooled -> pooled.isAssessed = false);
-    redundantSigners.clear();
+    if (!redundantSigners.isEmpty()) {
+      // Their other records may be redundant too, and an assessment costs less than a verification.
+      pool.listRecords(pooled -> redundantSigners.get(pooled.signerIndex))
+          .forEach(pooled -> pooled.isAssessed = false);
+      redundantSigners.clear();
+    }
   }
 
   private void offerSingles(List<PooledRecord> chunk) {
@@ -235,15 +243,23 @@ public final class RecordPacker {
     }
   }
 
-  /** Drops the copies of the taken records that other senders have sent. */
+  /** Drops the copies that other senders have sent of the records taken since the last call. */
   private void removeCopies() {
-    Set<PooledRecord.Key> takenKeys = new HashSet<>();
-    takenRecords.forEach(pooled -> takenKeys.add(createSignerKey(pooled)));
-    pool.table.removeRecords(pooled -> takenKeys.contains(createSignerKey(pooled)));
-  }
-
-  private static PooledRecord.Key createSignerKey(PooledRecord pooled) {
-    return new PooledRecord.Key(pooled.key.messageHash(), pooled.signerIndex, pooled.signerIndex);
+    Map<Digest, BitSet> signersByMessage = new HashMap<>();
+    for (PooledRecord taken : takenRecords.subList(deduplicatedCount, takenRecords.size())) {
+      signersByMessage
+          .computeIfAbsent(taken.key.messageHash(), _ -> new BitSet())
+          .set(taken.signerIndex);
+    }
+    deduplicatedCount = takenRecords.size();
+    if (!signersByMessage.isEmpty()) {
+      BitSet none = new BitSet();
+      pool.table.removeRecords(
+          pooled ->
+              signersByMessage
+                  .getOrDefault(pooled.key.messageHash(), none)
+                  .get(pooled.signerIndex));
+    }
   }
 
   /** Returns the taken records to the pool, because their block will not be built. */
@@ -253,5 +269,6 @@ public final class RecordPacker {
       var _ = pool.table.addRecord(pooled);
     }
     takenRecords.clear();
+    deduplicatedCount = 0;
   }
 }

@@ -1,9 +1,5 @@
 package coop.cirrane.consensus.records;
 
-import static java.util.Objects.requireNonNullElse;
-
-import com.google.common.collect.HashBasedTable;
-import com.google.common.collect.Table;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
@@ -13,14 +9,15 @@ import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.ledger.engine.RecordAssessment;
 import coop.cirrane.ledger.engine.RecordRefusal;
 import coop.cirrane.ledger.engine.TokenBucket;
+import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +34,9 @@ public final class RecordPool {
   /** The measured time after which a step assesses no further record. */
   private static final long MAX_ASSESSMENT_MS_PER_STEP = 10;
 
+  /** What a step assesses whatever the time, so that a node that loses its core still advances. */
+  private static final int MIN_ASSESSED_COUNT_PER_STEP = 512;
+
   private final EpochContext context;
   final RecordTable table;
   final ColdReadQuota quota;
@@ -45,12 +45,14 @@ public final class RecordPool {
   private final Set<Integer> invalidBlsRoutes = new HashSet<>();
 
   /** By bucket and signer, when the signer may have a token again. */
-  private final Table<TokenBucket, Integer, Long> retryTimesMs = HashBasedTable.create();
+  private final long[][] retryTimesMs;
 
   public RecordPool(EpochContext context) {
     this.context = context;
     table = new RecordTable(context.getNodeCount());
     quota = new ColdReadQuota(context);
+    retryTimesMs = new long[TokenBucket.values().length][context.getNodeCount()];
+    Stream.of(retryTimesMs).forEach(times -> Arrays.fill(times, ReplicaContext.NEVER_MS));
   }
 
   public void addRecords(int senderIndex, List<SubmittedRecord> records) {
@@ -96,8 +98,11 @@ public final class RecordPool {
   public void assessRecords(EngineState parent) {
     long timestampMs = context.replica.getBlockTimeMs(parent);
     long readUs = 0;
-    long endMs = context.getNowMs() + MAX_ASSESSMENT_MS_PER_STEP;
-    for (PooledRecord pooled : sortByPriority(listRecords(each -> isAssessable(each, parent)))) {
+    long startMs = context.getNowMs();
+    List<PooledRecord> due = sortByPriority(listRecords(each -> isAssessable(each, parent)));
+    long endMs = computeStepEndMs(startMs, MAX_ASSESSMENT_MS_PER_STEP);
+    int assessedCount = 0;
+    for (PooledRecord pooled : due) {
       RangeRecord record = pooled.getRecord();
       if (isWithinQuota(pooled, parent)
           && (readUs < MAX_READ_US_PER_STEP || quota.isHot(record, parent))) {
@@ -109,11 +114,20 @@ public final class RecordPool {
         } else {
           dropUselessRecord(pooled);
         }
-        if (context.getNowMs() >= endMs) {
+        if (++assessedCount >= MIN_ASSESSED_COUNT_PER_STEP && context.getNowMs() >= endMs) {
           return;
         }
       }
     }
+  }
+
+  /**
+   * Returns when the work of a step ends, if it starts now. The selection of its records began at
+   * {@code startMs}, and the work gets at least as long, so no pool is too large to drain.
+   */
+  long computeStepEndMs(long startMs, long budgetMs) {
+    long nowMs = context.getNowMs();
+    return nowMs + Math.max(budgetMs, nowMs - startMs);
   }
 
   void dropUselessRecord(PooledRecord pooled) {
@@ -136,17 +150,22 @@ public final class RecordPool {
   public long getDueMs(EngineState parent) {
     long nowMs = context.getNowMs();
     long dueMs = Long.MAX_VALUE;
-    for (PooledRecord pooled : listRecords(each -> each.isAssessed || isAssessable(each, parent))) {
+    for (PooledRecord pooled : table.getRecords()) {
+      if (context.isIgnored(pooled.senderIndex)
+          || !(pooled.isAssessed || isAssessable(pooled, parent))) {
+        continue;
+      }
       dueMs =
           Math.min(
               dueMs,
               isWithinQuota(pooled, parent)
                   ? Math.max(pooled.isAssessed ? pooled.dueMs : nowMs, getRetryMs(pooled))
                   : nowMs + Tuning.TICK_INTERVAL_MS);
+      if (dueMs <= nowMs) {
+        return dueMs;
+      }
     }
-    return dueMs > nowMs && listGroups(parent).stream().anyMatch(group -> group.isDeciding)
-        ? nowMs
-        : dueMs;
+    return listGroups(parent).stream().anyMatch(group -> group.isDeciding) ? nowMs : dueMs;
   }
 
   /** Returns about the bytes of {@link #listEarlySingles}. */
@@ -164,9 +183,9 @@ public final class RecordPool {
   List<PooledRecord> listEarlySingles(EngineState parent) {
     return listRecords(
         pooled ->
-            isReady(pooled, parent)
+            pooled.bucket != TokenBucket.BACKLOG
                 && !canAggregate(pooled)
-                && pooled.bucket != TokenBucket.BACKLOG);
+                && isReady(pooled, parent));
   }
 
   Collection<RecordGroup> listGroups(EngineState parent) {
@@ -181,23 +200,28 @@ public final class RecordPool {
 
   /** Puts prompt records first, so that no backlog delays them, and late records last. */
   List<PooledRecord> sortByPriority(List<PooledRecord> records) {
+    record Ranked(PooledRecord pooled, long priority) {}
     long nowMs = context.getNowMs();
     return records.stream()
+        .map(pooled -> new Ranked(pooled, pooled.computePriority(context, nowMs)))
         .sorted(
-            Comparator.<PooledRecord, TokenBucket>comparing(pooled -> pooled.bucket)
-                .thenComparingLong(pooled -> -pooled.computePriority(context, nowMs)))
+            (first, second) ->
+                first.pooled.bucket == second.pooled.bucket
+                    ? Long.compare(second.priority, first.priority)
+                    : first.pooled.bucket.compareTo(second.pooled.bucket))
+        .map(Ranked::pooled)
         .toList();
   }
 
   boolean isReady(PooledRecord pooled, EngineState parent) {
     return pooled.isAssessed
-        && getRetryMs(pooled) <= context.getNowMs()
+        && (getRetryMs(pooled) == ReplicaContext.NEVER_MS
+            || getRetryMs(pooled) <= context.getNowMs())
         && isWithinQuota(pooled, parent);
   }
 
   private long getRetryMs(PooledRecord pooled) {
-    return requireNonNullElse(
-        retryTimesMs.get(pooled.bucket, pooled.signerIndex), ReplicaContext.NEVER_MS);
+    return retryTimesMs[pooled.bucket.ordinal()][pooled.signerIndex];
   }
 
   /** Each further offer could read cold pages again, so it waits for the token. */
@@ -205,15 +229,13 @@ public final class RecordPool {
     long waitMs =
         parent.getTokenWaitMs(
             pooled.bucket, pooled.signerIndex, context.replica.getBlockTimeMs(parent));
-    retryTimesMs.put(
-        pooled.bucket,
-        pooled.signerIndex,
-        context.getNowMs() + Math.max(waitMs, Tuning.TICK_INTERVAL_MS));
+    retryTimesMs[pooled.bucket.ordinal()][pooled.signerIndex] =
+        context.getNowMs() + Math.max(waitMs, Tuning.TICK_INTERVAL_MS);
   }
 
   boolean canAggregate(PooledRecord pooled) {
     return pooled.submitted.blsSignature().isPresent()
-        && !invalidBlsRoutes.contains(table.getRoute(pooled));
+        && (invalidBlsRoutes.isEmpty() || !invalidBlsRoutes.contains(table.getRoute(pooled)));
   }
 
   void onInvalidBlsSignature(PooledRecord pooled) {

@@ -29,6 +29,7 @@ import coop.cirrane.ledger.page.PageView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -43,8 +44,8 @@ final class PoolFixture {
   int blsCheckCount;
   int offerCount;
 
-  /** What each verification of a record adds to the monotonic clock. */
-  int verificationUs;
+  /** What the monotonic clock adds to the chain's time. */
+  LongSupplier getExtraTimeMs = () -> 0;
 
   PoolFixture(int nodeCount) {
     this(IntStream.generate(() -> 1).limit(nodeCount).toArray());
@@ -63,7 +64,7 @@ final class PoolFixture {
             (_, method, _) ->
                 chain.getTimeMs()
                     + (method.getName().equals("getMonotonicTimeMs")
-                        ? (long) ed25519CheckCount * verificationUs / 1_000
+                        ? getExtraTimeMs.getAsLong()
                         : 0));
     SignatureScheme scheme =
         Reflection.newProxy(

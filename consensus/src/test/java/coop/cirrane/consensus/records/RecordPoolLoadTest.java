@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import coop.cirrane.core.ballot.Choice;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,7 +91,7 @@ class RecordPoolLoadTest {
     long decidedNumber = fixture.openProposal();
     fixture.chain.vote(decidedNumber, "y", IntStream.range(1, 300).toArray());
     long number = fixture.openProposals(4, 600_000);
-    fixture.verificationUs = 100;
+    fixture.getExtraTimeMs = () -> fixture.ed25519CheckCount / 10;
     fixture.send(0, fixture.signSingle(decidedNumber, "y", 0));
     for (int nodeIndex = 0; nodeIndex < 300; nodeIndex++) {
       for (int offset = 0; offset < 4; offset++) {
@@ -111,6 +112,22 @@ class RecordPoolLoadTest {
     assertEquals(List.of(257, 513, 641, 641), offerCounts);
     assertEquals(Choice.YES, fixture.getRecordedChoice(decidedNumber, 0));
     assertEquals(1_201 - 641, fixture.commitDueBlocks().size());
+  }
+
+  /** Each reading of the clock takes longer than a step may. */
+  @Test
+  void aLeaderThatExceedsEveryBudgetStillAssessesHundredsOfRecordsPerStep() {
+    PoolFixture fixture = new PoolFixture(300);
+    long number = fixture.openProposals(4, 600_000);
+    for (int offset = 0; offset < 4; offset++) {
+      fixture.sendEqualRecords(number + offset, "y", 0, 300);
+    }
+    AtomicLong timeMs = new AtomicLong();
+    fixture.getExtraTimeMs = () -> timeMs.addAndGet(50);
+
+    fixture.pool.assessRecords(fixture.chain.getState());
+
+    assertEquals(512, fixture.pool.listRecords(pooled -> pooled.isAssessed).size());
   }
 
   @Test
