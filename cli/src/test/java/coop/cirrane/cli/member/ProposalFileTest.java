@@ -227,6 +227,17 @@ class ProposalFileTest {
         .assertBadInput("line 2: value");
   }
 
+  /** These have the form of {@code summer} and {@code tier 10}. */
+  @ParameterizedTest
+  @ValueSource(strings = {"wahr", "forint 15"})
+  void knownIssueALowerCaseLocalizedValueIsSignedAsText(String cell) throws IOException {
+    assertEquals(
+        List.of("\"" + cell + "\""),
+        signFile("a.csv", "type,key,value\ndispatch_rule,a," + cell + "\n")
+            .assertExitCode(0)
+            .findValuesAsText("value"));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"pending", "None", "Rp15000", "forint 15"})
   void refusesAnyBareTextBesideANumber(String cell) throws IOException {
