@@ -146,7 +146,7 @@ class RecordPoolBenchmark {
     return isUnanimous
         ? fixture.signWithBls((long) recordIndex * BATCH_SIZE, "y".repeat(BATCH_SIZE), nodeIndex)
         : fixture.signSingle(
-            4 * recordIndex,
+            4L * recordIndex,
             ("yyyy" + "-".repeat(BATCH_SIZE - 4)).repeat(pageCount - 1) + "y",
             nodeIndex);
   }
