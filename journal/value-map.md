@@ -107,6 +107,38 @@ One run each, with the files in the operating system's cache. The process holds 
 
 Nothing in memory grows with the keys but the depth; 200 million were not run. By computation, an absence between two full paths at that size has 82 hashes, which is 5.5 KB of JSON. With two neighbors of 256-byte keys it can pass 8 KB.
 
+## Another attempt at random keys
+
+The same method, with builds or three nodes beside the benchmark. Each variant is one change to the final version. A cell is us per write for the million writes after the first 500,000, and for the 2.5 million after those.
+
+| Variant | To 1.5 million | To 4 million | Remark |
+| --- | --- | --- | --- |
+| Unchanged | 41, 41, 38, 40, 36, 34, 37 | 56 | Six of these runs were meant to be variants, whose class was behind the original on the class path. They show the noise. |
+| RocksDB blob files for rows from 512 bytes | 33, 37 | 62 | A third more disk |
+| Unpartitioned indexes and filters | 32 | | Their memory would grow with the keys |
+| Both | 31 | 53 | |
+| Universal compaction | 34 | | |
+| Compaction at 4 files of level 0, instead of 8 | 36 | | |
+| Memory-mapped reads | 35 | | 1,060 MiB resident |
+| Pages in one file of 2 KiB slots, by `pread` and `pwrite` | 24, 23, 20 | 29 | A throwaway prototype without syncs, snapshots or recovery, so a lower bound |
+| No limit on the pages in memory, so none is read | 19 | | 662 MiB, and growing |
+
+None was kept. The settings are within, or barely outside, the noise; we had expected blob files to remove most of the compaction. The last row shows that no store of pages brings this tree to 8 us: with
+every page in memory, a random key takes 11.7 us in the writer and 19 in all. The slot file would halve the cost at 4 million keys, and grows more slowly. But pages would leave the atomic write of a block, and a view
+or a checkpoint would need old versions of slots. It would have to become a cache, checked by the parent's hash, over rows per leaf. That was not built.
+
+Beside those runs, `zipf` took 7.1, 5.7 and 6.0 us, and `numbered` 8.4, 8.7 and 8.6, which is above the budget too.
+
+## On a whole node
+
+`ValueNodeBenchmark`, on three running nodes of four, which shared three cores with other work. The load was 6 to 13 atomic proposals of 1,000 keys a second, with values of up to 8 bytes. So the figures lack the memory of
+3,000 proposals a second and of 600 peers. A read is one HTTP request without a barrier; half are absences, and each was verified.
+
+| Keys | Peak resident memory, MiB | p99, ms | Largest response without the value, bytes |
+| --- | --- | --- | --- |
+| `numbered`: 0.2, 5 and 20 million | 389, 610, 621 | 9.3, 6.6, 6.1 | 3,704; 4,546; 4,688 |
+| `random`: 1, 2, 3 and 4 million | 634, 687, 713, 730 | 7.3, 5.7, 6.3, 4.0 | 4,131; 4,263; 4,471; 4,411 |
+
 ## Tests
 
 PIT, run once on both packages, left 115 of 1,261 mutants. They showed that no test bounded the logs, pinned which versions a leaf drops, or inserted a least key after a transfer. `ReferenceRootTest`
@@ -115,6 +147,5 @@ verifier left 60 of 349, nearly all in limits and in the refusal of unneeded lea
 
 ## Open
 
-- `random` also promotes its pages to the old generation, which grew the process by 230 MB. A whole node has not been measured with it, and could pass 768 MB.
-- A snapshot of the node's store syncs the block log first. An API should share one prover among the requests of a height.
+- `random` also promotes its pages to the old generation, which grew the process by 230 MB. A whole node reached 730 MiB at 4 million such keys, and may pass 768 MB before 20 million; that was not run.
 - A transfer needs peers that hold a snapshot of one root for its whole duration, and starts again after an interruption. Skipping the subtrees that the receiver already has would fix both.
