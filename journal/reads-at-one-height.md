@@ -34,7 +34,7 @@ Measured once, with four nodes and the client on three shared cores, after 15,04
 | `report` of all decisions from three URLs, with the start of its JVM | 6.4 s |
 | Block reads for the ballots of 200 decisions in 7 blocks, in `PastReadsTest` | 7; 1,400 with a read per entry |
 
-At 500 proposals a second, all three URLs agreed in each of seven lists and tallies.
+All three URLs agreed in seven lists and tallies while `bench` opened its backlog of 100,000 proposals. The open list and tallies were not compared under a steady rate of decisions.
 
 ## When answers differ
 
