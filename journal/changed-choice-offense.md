@@ -26,3 +26,12 @@ On real nodes, the case that first showed it then got both entries, and both ver
 
 **Cost.** A format. One state row per node and epoch with a rejoin. After a boundary each node reads the ballots of the carried batches once more, and
 for a late record those of its batch, on a separate thread. Speed was not measured.
+
+## Under rules version 4
+
+The searches are deleted; [held records](held-records.md) replace them. Two gaps of this design are closed:
+
+| Gap | Now | Test in `HeldRecordTest` |
+| --- | --- | --- |
+| A ballot on a closed batch was compared with nothing | Execution reports the records of which it may have skipped a ballot, and their holders compare them | `aChoiceThatABlockSkipsAfterItsDeadlineIsCompared` |
+| A key rotation between the choices left no trace | It yields a conflict entry that names the key change | `aKeyRotationBetweenTheChoicesLeavesAConflictEntry` |

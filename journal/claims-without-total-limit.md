@@ -25,3 +25,8 @@ A share counts every valid signature of its node, also an old one that another n
 **Still open.** A later model-run review named both as bugs. `DurableClaimTest.knownIssueSetsThatAnotherNodeReplaysDisplaceABallotOfTheirSigner` shows the first for a signer's budget, and
 `ManyFaultySignersTest.knownIssueTheLogGrowsBeyondTheBudgetOfASigner` the second. Two fixes were rejected on paper: charging the sender would let an offender fill the share of an honest relay,
 and a limit on the files would let a flood and a restart erase a signature.
+
+## Under rules version 4
+
+Both remaining bugs are fixed. Each copy of a record counts against its sender (`DurableSignatureTest.recordsThatAnotherNodeReplaysDisplaceNoBallotOfTheirSigner`).
+A generation of [the log](signature-log.md) ends by size, and a record that is displaced before the next write never reaches it (`EvidenceCostTest.aFloodDoesNotGrowTheLogOrDisplaceAnEarlierSignature`).

@@ -14,3 +14,7 @@ Keeping all of them was not tried. Honest nodes leave such sets at each epoch's 
 **Tests.** Seen failing without the fix, in `UnrecordedChoiceTest`: the four cases of `aChoiceAwaitsItsProposalsOutcomeForManyEpochs`, and `aLateRecordMeetsARivalOfManyEpochsLater`.
 
 **Cost.** Up to 18 KiB more per signer, on the heap and in each generation of the claim log. A record on an unknown proposal is searched again, at the paced rate, until its signer displaces it.
+
+## Under rules version 4
+
+Fixed. A record names no epoch, and no boundary drops a held one. Test: the cases of `HeldRecordTest.twoUnrecordedChoicesAtDifferentNodesMeet` with 10 closed epochs.

@@ -16,3 +16,7 @@ A holder that is paused or cut off has [its own fix](absent-holder-misses-vote.m
 and `aVoteOfAClosedEpochIsNotForwardedForever`, whose bug came with the fix for ballots.
 
 **Cost.** Up to about 18,000 more claims on the heap and in each generation of the claim log. Not measured.
+
+## Under rules version 4
+
+Fixed within the bounds of [the table of votes](vote-table.md). Tests: `DurableSignatureTest.laterBlocksDisplaceNoVoteThatAgreesWithTheChain`, `aStoredVoteMeetsAConflictingOneAfterARestart` and `aVoteOlderThanTheTableIsComparedWithTheStoredCertificates`.

@@ -16,3 +16,7 @@ open. A refusal by honest leaders would not do, since the offender can lead.
 
 **Open.** Valid evidence holds no signature of an epoch before the opening, so such a record needs a new rules version. No tally shows it.
 See `knownIssueALateRecordOfAnEpochBeforeTheOpeningIsNoOffense`.
+
+## Under rules version 4
+
+Fixed. A record signs the hash of a block that has opened its numbers, so none precedes its opening, and the epoch of its message means nothing. Test: `HeldRecordTest.aMessageOfAnEpochBeforeTheOpeningCountsAgainstItsSigner`.

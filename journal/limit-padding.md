@@ -20,4 +20,4 @@ just as a batch closes. Their budgets would fill, and their votes would be lost 
 **Not covered.** The argument does not show that the present bounds are the best. They are small: some 80 sets of padding suffice, unless the ballot can still count.
 Nor does it cover a ballot whose rival is already in the chain. That needs no storage, only a comparison before its eviction, and is [an open bug](padding-hides-ballot.md).
 
-**Test.** `DurableClaimTest.knownIssuePaddingAroundAnUnrecordedBallotHidesIt`.
+**Test.** `DurableSignatureTest.knownIssuePaddingAroundAnUnrecordedBallotHidesIt`.

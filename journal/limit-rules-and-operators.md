@@ -56,3 +56,7 @@ The rows that say "was not built" describe missing work, and no impossibility.
 ## Under rules version 4
 
 A recorded vote counts while its node is down after a boundary: `CastingTest.aBallotCountsAfterABoundaryWhileItsNodeIsDown`, which failed with a planted boundary that empties the tallies.
+
+## Under rules version 4
+
+Nodes store their nullifications, so a fork of different views names the nodes that finalized a view and also nullified it ([the table of votes](vote-table.md#nullifications)). Tests: `DeepForkTest.aStoredNullificationNamesTheSignersOfAFinalizationOfASkippedView` and `BlameCommandTest.aNullificationNamesTheSignersOfAForkOfDifferentViews`.

@@ -18,3 +18,7 @@ No fix was tried: `Claims` messages cannot carry a late record, so forwarding on
 
 **Repeated searches.** A record on a pruned or unknown proposal is searched again after new blocks, since any of them can bring the outcome. The same pause applies, and a new claim goes first
 (`recordsOnUnknownProposalsDelayNoOtherSearch`).
+
+## Under rules version 4
+
+Fixed. There is one form of ballot. A holder that lacks a block sends the record to four other nodes, and repeats its own comparison every 10 s, also after a restart. So a backfilling node drops nothing either. Tests: `DurableSignatureTest.otherNodesCompareABallotWhoseHolderHasPrunedItsPage` and `HeldRecordTest.aComparisonWaitsUntilANodeHasTheBlocks`.

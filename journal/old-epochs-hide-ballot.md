@@ -10,3 +10,7 @@ Replacing one on arrival was rejected on paper, since each small message would t
 **Test.** In `DurableClaimTest`, `claimsOfOtherOldEpochsDoNotHideABallot` and `knownIssueBallotsOfOtherOldEpochsDelayAnOffenseEntry` got no proof before the fix. The latter shows the delay that remains.
 
 **Cost.** A faulty node can make a node reopen 4 epochs in 500 ms, not in 30 s. With signed ballots it still delays such a proof, by about 30 s for every four epochs that it has queued before.
+
+## Under rules version 4
+
+Fixed. No exchange per epoch exists any more. Test: `DurableSignatureTest.ballotsOfOtherOldEpochsDelayNoOffenseEntry`.

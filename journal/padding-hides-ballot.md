@@ -15,3 +15,9 @@ the reads are paced, and an epoch's end leaves honest nodes thousands of such le
 The open cases have the two `knownIssue` tests of that class.
 
 **Cost.** One tally comparison per leaf of a set that stays unrecorded. Not measured.
+
+## Under rules version 4
+
+Fixed for padding of a lower [priority](held-records.md#a-full-quota). A full quota drops its newest record of the lowest priority, so padding never displaces an earlier record of its own priority.
+Tests: `DurableSignatureTest.paddingDisplacesNoBallotBeforeItsComparisonWithARemovedPage`, `HiddenOffenseTest.paddingDoesNotHideConflictingBallots` and `HeldRecordTest.paddingUnderARealAnchorHidesNoPairThatCanCount`.
+Padding of the same priority before and after a record still displaces it, which is [the limit](limit-padding.md) of any bounded store.

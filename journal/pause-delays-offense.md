@@ -18,3 +18,7 @@ The same case then took 2.0 s, and the thread 1.3 to 3.6 s of CPU time in place 
 
 **Cost.** Up to 8 MiB of positions, 8,192 opening headers, and the signers of 65,536 queued blocks. An offender can still delay its entry by a backlog of its own records
 (`knownIssueAnOffenseEntryWaitsForTheSearchesOfEarlierRecords`).
+
+## Under rules version 4
+
+Fixed for a record that can count: it needs no stored block, and has the highest priority in its quota. Test: `HeldRecordTest.recordsThatNeedStoredBlocksDelayNoOtherEntry`. An offender's records on removed pages still wait for each other, at a tenth of a worker.

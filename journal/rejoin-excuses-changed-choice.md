@@ -17,3 +17,7 @@ An independent check added two points. If both choices are in blocks below the r
 And evidence with a late record waits for the outcome, so an ordinary restart before the deadline can excuse the offender too.
 
 **Tests.** In `ChoiceConflictTest`: `knownIssueARejoinAfterBothChoicesPreventsTheEntry`, `aRejoinInTheBlockOfTheEvidenceExcusesNothing`, and the excused case `rejoin yes pass late_no`.
+
+## Under rules version 4
+
+Fixed. A record names its anchor, so the ledger can order it against a fence. Only a fence between the two anchors excuses, and not even that one if the second record can count. Tests: `HeldRecordTest.aFenceBeforeOrAfterBothChoicesExcusesNothing` and `aFenceBetweenTheChoicesExcusesNoRecordThatCanCount`. Blocks of version 3 keep the old rule.

@@ -44,3 +44,7 @@ before it makes a new choice on an earlier batch or signs a late record. That co
 
 **Tests.** `RestoredVoterTest` shows the accusation as a known issue, that five restarts cost no vote, and the rejoin before a new choice.
 The case still fails on real processes.
+
+## Under rules version 4
+
+Fixed. The restored node commits a fence before it votes. The silent peer's record then yields a conflict entry that names the fence, and no offense. Test: `RestoredVoterTest.aRestoredNodeIsNotAccusedIfOnlyASilentPeerHoldsItsBallot`. Five such restores on real processes left no offense either.

@@ -13,3 +13,7 @@ And a faulty leader can include the forgery in any case, since the block is vali
 A destroyed key cannot leak.
 
 **Test.** `RetiredKeyEvidenceTest.knownIssueALeakedRetiredKeyGetsItsNodeAccused`.
+
+## Under rules version 4
+
+Fixed. Signatures under a key that has been retired since yield a conflict entry without blame. Test: `RetiredKeyEvidenceTest.aLeakedRetiredKeyYieldsOnlyAConflict`. Two votes without their entry still verify offline as the signatures of that epoch's key, so `evidence export` saves the entry with them.

@@ -15,3 +15,7 @@ Forwarding them was rejected on paper: every node gets an overdue honest record,
 **Test.** `UnrecordedChoiceTest`: 15 cases were seen failing without the fix, and one is the `knownIssue`.
 
 **Cost.** Up to a thirtieth of the search thread, 18 KiB per signer and epoch, and a write of each received late record. Not measured.
+
+## Under rules version 4
+
+Fixed. A holder [forwards](held-records.md) a record that can count, so execution sees both. Records that cannot count meet at four nodes per voter. Tests: `HeldRecordTest.twoUnrecordedChoicesAtDifferentNodesMeet` and `anOffenderThatLeadsAnIdleClusterCannotOmitItsForwardedRecords`.
