@@ -71,9 +71,7 @@ final class HeldRecords {
   /** Returns false, and changes nothing, if the record exceeds a quota. */
   boolean tryAddRecord(HeldRecord added) {
     int byteCount = added.estimateByteCount();
-    if ((!added.isOwn
-            && streamRoute(added).mapToInt(HeldRecord::estimateByteCount).sum()
-                >= MAX_RELAYED_BYTES)
+    if ((!added.isOwn && isRelayedRouteFull(added))
         || !getQuota(added).tryAcquire(added.senderId, byteCount)) {
       return false;
     }
@@ -82,6 +80,10 @@ final class HeldRecords {
       log.addRecord(added);
     }
     return true;
+  }
+
+  boolean isRelayedRouteFull(HeldRecord added) {
+    return streamRoute(added).mapToInt(HeldRecord::estimateByteCount).sum() >= MAX_RELAYED_BYTES;
   }
 
   private PeerByteQuota getQuota(HeldRecord held) {

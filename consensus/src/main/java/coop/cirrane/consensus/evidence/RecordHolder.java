@@ -64,7 +64,9 @@ final class RecordHolder {
         && (selfIndex < 0
             || state.epoch().snapshot().getVoterNumber(selfIndex) != added.voterNumber)
         && !records.containsCopy(added)
-        && !records.tryAddRecord(added)) {
+        && !records.tryAddRecord(added)
+        // An honest relay fills its total in a stall, when priorities would add to the work.
+        && (added.isOwn || records.isRelayedRouteFull(added))) {
       replaceRecords(added, state);
     }
   }
@@ -82,7 +84,7 @@ final class RecordHolder {
   }
 
   /**
-   * Makes room in a full quota. Among records of the lowest priority the newest go, so a flood
+   * Frees space in a full quota. Among records of the lowest priority the newest go, so a flood
    * displaces nothing that it follows, and nothing of a higher priority.
    */
   private void replaceRecords(HeldRecord added, EngineState state) {
@@ -108,7 +110,9 @@ final class RecordHolder {
   }
 
   private int getPriority(HeldRecord held, EngineState state) {
-    if (held.priority < 0) {
+    // A future anchor can become final.
+    if (held.priority < 0
+        || (held.priority == 0 && held.record.anchor().height() <= state.height())) {
       held.priority =
           switch (anchors.classifyAnchor(held.record, state)) {
             case VOID, FUTURE -> 0;
