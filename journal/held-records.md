@@ -12,7 +12,7 @@ Release 0.3.0 searched the stored chain for each such choice, which took 270 to 
 | Match each committed record with its signers' held ones | Independent of the pages. 0.9 to 1.7 us for the insertion, match and removal, in a loop over 600 signers with records of 250 scattered choices: about 1% of the core. | Chosen |
 
 The same steps took 11 to 15 us per record in a simulation of 200 nodes at 3,000/s, in wall time, on a loaded machine, with cold caches and only 80,000 records.
-A real leader of 600 lies between the two, and was not measured. In those runs, with unanimous and with delayed votes, no record was ever checked or forwarded.
+In those runs, with unanimous and with delayed votes, no record was ever checked or forwarded.
 
 Matching alone had a hole. A block skips a ballot past its deadline, so an offender could attach its second choice to a record that counts.
 Execution now reports the records that may have such a ballot, and those stay for the comparison.
@@ -41,8 +41,22 @@ An abandoned anchor makes an honest record differ from the tally. The hashes of 
 | Drop the oldest | Proved | Hides it | Hides it |
 | Drop the newest of the lowest priority, after comparing the arrival with the held ones (chosen) | Proved | Proved | Hides it only at the same or a higher priority |
 
-A priority can cost one assessment of the record. An honest relay of 24 signers exceeds its total after a stall of about half a second, so that limit only refuses.
-The relay's total was 1 MiB at first. Together with the pool's copy it exceeded the bound of `ExtremeFieldTest` by 53 kB.
+A priority can cost one assessment of the record. An honest relay of 24 signers can exceed its total under delayed votes, so that limit only refuses; the relay holds those records itself.
+Its total was 1 MiB, then 512 KiB. Together with the pool's copy, each exceeded the bound of `ExtremeFieldTest`, so it is 256 KiB.
+
+## A backlog on 600 real nodes
+
+Both measurements above had at most a few records per signer. On 600 real nodes with 36,000 late records, the holder took 40 to 45% of a leader's replica thread.
+So the first version was itself a path that costs more when it is late.
+
+| Step | First version | Now | CPU time now, for 600 signers with 60 records that arrive three times |
+| --- | --- | --- | --- |
+| An arrival | Scanned the signer's records, and sorted them at a full quota | Hash lookups and running byte counts | 0.5 to 0.9 us |
+| A commit | Scanned the signer's records | A lookup by the message's hash | 1.1 to 1.7 us per record |
+| Selecting the due records | Scanned all records every 500 ms | A queue per sender, by due time | 0.7 to 0.9 ms, twice per run |
+
+Each holder also forwarded 32 records a second that their signers were resending anyway. With due records of 16 senders it now forwards 2 a second, and computes no priorities.
+A node's own late ballots were no usable signal, since leaders record heavy nodes first. The price is that 16 faulty nodes can slow a holder's forwards to that rate.
 
 ## Wrong guesses
 

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -75,10 +76,11 @@ class EvidenceCostTest extends OffenseTest {
     }
   }
 
-  @Test
-  void aBacklogOfRecordsIsForwardedAtAFixedRate() {
-    int signerCount = 12;
-    ClusterOptions options = createOptions(1, 40).setVotePattern((_, _) -> Choice.BLANK);
+  /** Records of many senders show that the ledger is late, and that their signers resend them. */
+  @ParameterizedTest(name = "signerCount={0}")
+  @CsvSource({"12, 16", "20, 1"})
+  void aBacklogOfRecordsIsForwardedAtAFixedRate(int signerCount, int expectedCount) {
+    ClusterOptions options = createOptions(1, 64).setVotePattern((_, _) -> Choice.BLANK);
     IntStream.range(0, signerCount).forEach(index -> options.setBehavior(index, SCRIPTED));
     start(options);
     rotateLeaderUntil(SimulatedNode::isHonest);
@@ -121,7 +123,8 @@ class EvidenceCostTest extends OffenseTest {
     advanceSeconds(10);
 
     assertEquals(
-        16, countsByRun.entrySet().stream().mapToInt(Multiset.Entry::getCount).max().orElseThrow());
+        expectedCount,
+        countsByRun.entrySet().stream().mapToInt(Multiset.Entry::getCount).max().orElseThrow());
   }
 
   @Test

@@ -19,7 +19,11 @@ final class HeldRecord {
   boolean isOwn;
 
   long retentionStartMs;
+
+  /** Once the record is held, only {@link HeldRecords#setDueMs} may change it. */
   long dueMs;
+
+  int messageHash;
   long firstForwardedMs = Long.MAX_VALUE;
 
   /** The lowest of its numbers that is not compared with the chain, or -1 if all are. */

@@ -2,21 +2,33 @@ package coop.cirrane.consensus.evidence;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.SetMultimap;
 import coop.cirrane.consensus.collect.PeerByteQuota;
 import coop.cirrane.consensus.protocol.SubmittedRecord;
+import coop.cirrane.core.range.RangeRecord;
+import coop.cirrane.core.range.VoterAttestation;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records of other voters that no final block is known to hold, in memory and in the log. Each
- * copy counts against its sender, so no node can displace what another has delivered.
+ * copy counts against its sender, so no node can displace what another has delivered. A leader in a
+ * backlog holds tens of thousands, so no arrival, commit or check visits more than it needs.
  */
 final class HeldRecords {
   /** What a sender may have relayed of one signer. */
@@ -25,77 +37,166 @@ final class HeldRecords {
   /** What stays of a sender's records that are compared and forwarded. The oldest are dropped. */
   private static final int MAX_FINISHED_BYTES = 8 << 10;
 
+  private static final Comparator<HeldRecord> DUE_ORDER =
+      Comparator.<HeldRecord>comparingLong(held -> held.dueMs)
+          .thenComparingLong(held -> held.sequence);
+
+  /** One voter's records from one sender, by signature. Its quota bounds their collisions. */
+  private static final class Route {
+    final Map<VoterAttestation, HeldRecord> records = new LinkedHashMap<>();
+
+    /** Omits the finished records. */
+    int byteCount;
+  }
+
   private final SignatureLog log;
-  private final ListMultimap<Integer, HeldRecord> recordsByVoter =
-      MultimapBuilder.treeKeys().arrayListValues().build();
+  private final Map<Integer, Map<String, Route>> routesByVoter = new HashMap<>();
+
+  /** By {@link #createKey}. A collision adds a comparison. */
+  private final ListMultimap<Long, HeldRecord> recordsByMessage = ArrayListMultimap.create(16, 1);
+
+  /** The records whose comparison has started, which a conflicting ballot must restart. */
+  private final SetMultimap<Integer, HeldRecord> comparedByVoter = LinkedHashMultimap.create();
+
+  private final Map<String, NavigableSet<HeldRecord>> queuesBySender = new LinkedHashMap<>();
   private final Map<String, Deque<HeldRecord>> finishedBySender = new HashMap<>();
   private final PeerByteQuota ownQuota =
       new PeerByteQuota(32 << 10, SubmittedRecord.MAX_BYTES_PER_SIGNER, 16 << 20);
-  private final PeerByteQuota relayQuota = new PeerByteQuota(32 << 10, 512 << 10, 16 << 20);
+  private final PeerByteQuota relayQuota = new PeerByteQuota(32 << 10, 256 << 10, 16 << 20);
+  private long byteCount;
+
+  /** The records that this node has sent to the leaders, and that could count at the last check. */
+  final Set<HeldRecord> forwardedRecords = new LinkedHashSet<>();
 
   HeldRecords(SignatureLog log) {
     this.log = log;
   }
 
-  Collection<HeldRecord> getRecords() {
-    return recordsByVoter.values();
+  long getByteCount() {
+    return byteCount;
   }
 
-  List<HeldRecord> getRecords(int voterNumber) {
-    return recordsByVoter.get(voterNumber);
+  Stream<HeldRecord> streamRecords() {
+    return queuesBySender.values().stream().flatMap(Collection::stream);
   }
 
-  boolean hasVoter(int voterNumber) {
-    return recordsByVoter.containsKey(voterNumber);
+  List<HeldRecord> listRecords(int voterNumber) {
+    return routesByVoter.getOrDefault(voterNumber, Map.of()).values().stream()
+        .flatMap(route -> route.records.values().stream())
+        .toList();
   }
 
-  boolean containsCopy(HeldRecord added) {
-    for (HeldRecord held : getRecords(added.voterNumber)) {
-      if (held.record.attestation().equals(added.record.attestation())
-          && held.senderId.equals(added.senderId)
-          && held.record.equals(added.record)) {
-        return true;
-      }
+  static int hashMessage(RangeRecord record) {
+    return 31 * record.choices().hashCode() + record.anchor().hashCode();
+  }
+
+  private static long createKey(int voterNumber, int messageHash) {
+    return (long) voterNumber << Integer.SIZE | Integer.toUnsignedLong(messageHash);
+  }
+
+  /** Returns a voter's records whose {@link #hashMessage} is {@code messageHash}. */
+  List<HeldRecord> listCandidates(int voterNumber, int messageHash) {
+    long key = createKey(voterNumber, messageHash);
+    return recordsByMessage.containsKey(key) ? List.copyOf(recordsByMessage.get(key)) : List.of();
+  }
+
+  Collection<HeldRecord> getComparedRecords(int voterNumber) {
+    return comparedByVoter.containsKey(voterNumber) ? comparedByVoter.get(voterNumber) : Set.of();
+  }
+
+  void markCompared(HeldRecord held) {
+    comparedByVoter.put(held.voterNumber, held);
+  }
+
+  /** Returns the queues, in the order of due times, of the senders that have a due record. */
+  List<NavigableSet<HeldRecord>> listDueQueues(long nowMs) {
+    queuesBySender.values().removeIf(Set::isEmpty);
+    return queuesBySender.values().stream()
+        .filter(queue -> queue.first().dueMs <= nowMs)
+        .sorted(Comparator.comparing(NavigableSet::first, DUE_ORDER))
+        .toList();
+  }
+
+  void setDueMs(HeldRecord held, long dueMs) {
+    if (!held.isReleased) {
+      NavigableSet<HeldRecord> queue = getQueue(held);
+      queue.remove(held);
+      held.dueMs = dueMs;
+      queue.add(held);
     }
-    return false;
   }
 
-  /**
-   * Returns the unfinished records with the signer and the sender of {@code added}, oldest first.
-   */
-  Stream<HeldRecord> streamRoute(HeldRecord added) {
-    return getRecords(added.voterNumber).stream()
-        .filter(held -> !held.isFinished && held.senderId.equals(added.senderId));
+  private NavigableSet<HeldRecord> getQueue(HeldRecord held) {
+    return queuesBySender.computeIfAbsent(held.senderId, _ -> new TreeSet<>(DUE_ORDER));
   }
 
-  /** Returns false, and changes nothing, if the record exceeds a quota. */
+  private @Nullable Route findRoute(HeldRecord held) {
+    return routesByVoter.getOrDefault(held.voterNumber, Map.of()).get(held.senderId);
+  }
+
+  /** An honest sender delivers no two records with one signature. */
+  boolean containsCopy(HeldRecord added) {
+    Route route = findRoute(added);
+    return route != null && route.records.containsKey(added.record.attestation());
+  }
+
+  /** Returns the unfinished records with the signer and sender of {@code added}, oldest first. */
+  List<HeldRecord> listRoute(HeldRecord added) {
+    return Stream.ofNullable(findRoute(added))
+        .flatMap(route -> route.records.values().stream())
+        .filter(held -> !held.isFinished)
+        .toList();
+  }
+
+  /** Returns whether the signer's records from that sender leave no capacity for {@code added}. */
+  boolean isRouteFull(HeldRecord added) {
+    Route route = findRoute(added);
+    return route != null
+        && (added.isOwn
+            ? route.byteCount + added.estimateByteCount() > SubmittedRecord.MAX_BYTES_PER_SIGNER
+            : route.byteCount >= MAX_RELAYED_BYTES);
+  }
+
+  /** Returns false, and changes nothing, for a copy or for a record that exceeds a quota. */
   boolean tryAddRecord(HeldRecord added) {
-    int byteCount = added.estimateByteCount();
-    if ((!added.isOwn && isRelayedRouteFull(added))
-        || !getQuota(added).tryAcquire(added.senderId, byteCount)) {
+    int addedByteCount = added.estimateByteCount();
+    if (isRouteFull(added)
+        || containsCopy(added)
+        || !getQuota(added).tryAcquire(added.senderId, addedByteCount)) {
       return false;
     }
-    recordsByVoter.put(added.voterNumber, added);
+    Route route =
+        routesByVoter
+            .computeIfAbsent(added.voterNumber, _ -> new LinkedHashMap<>())
+            .computeIfAbsent(added.senderId, _ -> new Route());
+    route.records.put(added.record.attestation(), added);
+    route.byteCount += addedByteCount;
+    byteCount += addedByteCount;
+    added.messageHash = hashMessage(added.record);
+    recordsByMessage.put(createKey(added.voterNumber, added.messageHash), added);
+    getQueue(added).add(added);
     if (!added.isLogged) {
       log.addRecord(added);
     }
     return true;
   }
 
-  boolean isRelayedRouteFull(HeldRecord added) {
-    return streamRoute(added).mapToInt(HeldRecord::estimateByteCount).sum() >= MAX_RELAYED_BYTES;
-  }
-
   private PeerByteQuota getQuota(HeldRecord held) {
     return held.isOwn ? ownQuota : relayQuota;
   }
 
+  private void releaseQuota(HeldRecord held) {
+    getQuota(held).releaseBytes(held.senderId, held.estimateByteCount());
+    requireNonNull(findRoute(held)).byteCount -= held.estimateByteCount();
+  }
+
   /** Takes a record that needs no further work until a conflicting one appears. */
   void markFinished(HeldRecord held) {
-    if (held.isFinished) {
+    if (held.isFinished || held.isReleased) {
       return;
     }
-    getQuota(held).releaseBytes(held.senderId, held.estimateByteCount());
+    releaseQuota(held);
+    markCompared(held);
     held.isFinished = true;
     Deque<HeldRecord> finished =
         finishedBySender.computeIfAbsent(held.senderId, _ -> new ArrayDeque<>());
@@ -108,17 +209,27 @@ final class HeldRecords {
     }
   }
 
+  /** Does nothing for a record that has been released, or was never added. */
   void releaseRecord(HeldRecord held) {
-    if (held.isReleased) {
+    held.isReleased = true;
+    Route route = findRoute(held);
+    if (route == null || !route.records.remove(held.record.attestation(), held)) {
       return;
     }
-    held.isReleased = true;
-    recordsByVoter.remove(held.voterNumber, held);
     if (held.isFinished) {
       requireNonNull(finishedBySender.get(held.senderId)).remove(held);
     } else {
-      getQuota(held).releaseBytes(held.senderId, held.estimateByteCount());
+      releaseQuota(held);
     }
+    Map<String, Route> routes = requireNonNull(routesByVoter.get(held.voterNumber));
+    if (route.records.isEmpty() && routes.remove(held.senderId, route) && routes.isEmpty()) {
+      routesByVoter.remove(held.voterNumber);
+    }
+    byteCount -= held.estimateByteCount();
+    recordsByMessage.remove(createKey(held.voterNumber, held.messageHash), held);
+    comparedByVoter.remove(held.voterNumber, held);
+    forwardedRecords.remove(held);
+    getQueue(held).remove(held);
     log.removeRecord(held);
   }
 }

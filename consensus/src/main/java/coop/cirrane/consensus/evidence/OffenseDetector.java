@@ -182,7 +182,7 @@ public final class OffenseDetector {
     votes.runMaintenance(forwarder::isFinished);
     records.runMaintenance();
     log.rotateIfDue(
-        votes.getByteCount() + records.countBytes(),
+        votes.getByteCount() + records.getByteCount(),
         () ->
             Streams.concat(
                 laterEntries.stream(),

@@ -1,6 +1,5 @@
 package coop.cirrane.consensus.evidence;
 
-import com.google.common.collect.Comparators;
 import com.google.common.primitives.Ints;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
@@ -21,16 +20,13 @@ import coop.cirrane.ledger.offense.RecordComparator;
 import coop.cirrane.ledger.page.PageView;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 
 /**
  * Works through the held records that no block has taken, at a fixed rate whatever their number.
@@ -54,6 +50,12 @@ final class RecordChecker {
   /** The nodes, drawn by weight for each voter, at which its records that cannot count meet. */
   private static final int MEETING_NODE_COUNT = 4;
 
+  /**
+   * With due records of this many senders the ledger is late, and their signers resend them. The
+   * node then forwards one record per run.
+   */
+  private static final int BACKLOG_SENDER_COUNT = 16;
+
   private static final int MAX_PAIR_COUNT = 8;
 
   /** Limits the reads of stored blocks to a tenth of one worker's time. */
@@ -74,6 +76,7 @@ final class RecordChecker {
   private final List<SubmittedRecord> dueForwards = new ArrayList<>();
   private long remainingWork;
   private int sharedCount;
+  private boolean isBacklogged;
   private boolean isReading;
   private boolean isReadAwaited;
 
@@ -96,7 +99,12 @@ final class RecordChecker {
     remainingWork = Math.min(remainingWork, 0) + MAX_WORK;
     sharedCount = 0;
     dueForwards.clear();
+    isBacklogged = records.listDueQueues(replica.getNowMs()).size() >= BACKLOG_SENDER_COUNT;
     checkDueRecords();
+  }
+
+  boolean isBacklogged() {
+    return isBacklogged;
   }
 
   /** Senders take turns, and the one that has waited longest goes first. */
@@ -106,23 +114,16 @@ final class RecordChecker {
       return;
     }
     long nowMs = replica.getNowMs();
-    Map<String, List<HeldRecord>> dueBySender =
-        records.getRecords().stream()
-            .filter(held -> held.dueMs <= nowMs)
-            .collect(
-                Collectors.groupingBy(
-                    held -> held.senderId,
-                    TreeMap::new,
-                    Comparators.least(
-                        MAX_RECORDS_PER_SENDER,
-                        Comparator.<HeldRecord>comparingInt(held -> -held.priority)
-                            .thenComparingLong(held -> held.dueMs))));
-    List<List<HeldRecord>> queues = new ArrayList<>(dueBySender.values());
-    queues.sort(Comparator.comparingLong(queue -> queue.getFirst().dueMs));
+    List<NavigableSet<HeldRecord>> queues = records.listDueQueues(nowMs);
     int sentCount = dueForwards.size();
-    for (HeldRecord held : RoundRobin.interleave(queues)) {
-      if (remainingWork > 0 && !held.isReleased) {
-        checkRecord(held, state);
+    for (int round = 0; round < MAX_RECORDS_PER_SENDER; round++) {
+      for (NavigableSet<HeldRecord> queue : queues) {
+        if (remainingWork > 0 && !queue.isEmpty() && queue.first().dueMs <= nowMs) {
+          HeldRecord held = queue.first();
+          // If a limit interrupts its check, it follows the sender's other due records.
+          records.setDueMs(held, nowMs + 1);
+          checkRecord(held, state);
+        }
       }
     }
     CurrentEpoch current = getCurrent.get();
@@ -132,17 +133,18 @@ final class RecordChecker {
             dueForwards.subList(sentCount, dueForwards.size()), current.context().getTargets(), -1);
   }
 
-  /** The record stays due if a limit interrupts its check. */
   private void checkRecord(HeldRecord held, EngineState state) {
     long nowMs = replica.getNowMs();
     RecordAssessment assessment = state.assessRecord(held.record, replica.getBlockTimeMs(state));
     remainingWork -=
-        1 + held.record.choices().wordCount() / 8 + assessment.coldLoad() / COLD_LOAD_PER_WORK;
+        1 + held.record.choices().wordCount() / 4 + assessment.coldLoad() / COLD_LOAD_PER_WORK;
     if (assessment.refusal().isEmpty()) {
       forwardRecord(held);
       return;
     }
     held.firstForwardedMs = Long.MAX_VALUE;
+    records.forwardedRecords.remove(held);
+    records.markCompared(held);
     RecentAnchors.Status status = anchors.classifyAnchor(held.record, state);
     if (status == RecentAnchors.Status.VOID) {
       held.nextNumber = -1;
@@ -159,13 +161,14 @@ final class RecordChecker {
       }
     }
     if (compareWithHeldRecords(held, status, state) && shareRecord(held)) {
-      held.dueMs =
+      records.setDueMs(
+          held,
           held.isFinished && held.nextNumber < 0
               ? Long.MAX_VALUE
               : nowMs
                   + (status == RecentAnchors.Status.FUTURE && !held.isFinished
                       ? CHECK_DELAY_MS
-                      : RetentionClock.FORWARD_INTERVAL_MS);
+                      : RetentionClock.FORWARD_INTERVAL_MS));
     }
   }
 
@@ -173,7 +176,9 @@ final class RecordChecker {
   private void forwardRecord(HeldRecord held) {
     EpochContext context = getCurrent.get().context();
     // The blocks that remain to be replayed hold nearly all of them.
-    if (!context.isReplaying() && dueForwards.size() < MAX_FORWARDED_COUNT && verifyRecord(held)) {
+    if (!context.isReplaying()
+        && dueForwards.size() < (isBacklogged ? 1 : MAX_FORWARDED_COUNT)
+        && verifyRecord(held)) {
       if (held.epoch != context.getEpochNumber()) {
         held.isVerified = false; // A leader ignores the sender of a record under a retired key.
         if (!verifyRecord(held) || held.epoch != context.getEpochNumber()) {
@@ -182,8 +187,9 @@ final class RecordChecker {
         }
       }
       dueForwards.add(new SubmittedRecord(held.record));
+      records.forwardedRecords.add(held);
       held.firstForwardedMs = Math.min(held.firstForwardedMs, context.getNowMs());
-      held.dueMs = context.getNowMs() + CHECK_DELAY_MS;
+      records.setDueMs(held, context.getNowMs() + CHECK_DELAY_MS);
     }
   }
 
@@ -203,7 +209,7 @@ final class RecordChecker {
     } else if (!context.isReplaying()
         && (held.isOwn || !Ints.contains(nodeIndexes, context.selfIndex))) {
       if (sharedCount++ >= MAX_SHARED_COUNT) {
-        held.dueMs = context.getNowMs() + CHECK_DELAY_MS;
+        records.setDueMs(held, context.getNowMs() + CHECK_DELAY_MS);
         return false;
       }
       if (held.epoch <= context.getEpochNumber()
@@ -294,12 +300,12 @@ final class RecordChecker {
           }
           held.isRecorded |= result.isRecorded() || !result.evidence().isEmpty();
           held.hasUncountedBallot = true;
-          held.dueMs = replica.getNowMs();
+          records.setDueMs(held, replica.getNowMs());
         },
         () -> {
           held.awaitsHistory = true;
           if (!held.isReleased && shareRecord(held)) {
-            held.dueMs = replica.getNowMs() + RetentionClock.FORWARD_INTERVAL_MS;
+            records.setDueMs(held, replica.getNowMs() + RetentionClock.FORWARD_INTERVAL_MS);
           }
         });
   }
@@ -312,9 +318,11 @@ final class RecordChecker {
       return true;
     }
     List<EpochRecord> others = new ArrayList<>();
-    for (HeldRecord other : List.copyOf(records.getRecords(held.voterNumber))) {
+    List<HeldRecord> candidates = records.listRecords(held.voterNumber);
+    remainingWork -= candidates.size() / 4;
+    for (HeldRecord other : candidates) {
       if (others.size() < MAX_PAIR_COUNT && held.conflictsWith(other.record)) {
-        if (remainingWork-- <= 0 || held.isReleased) {
+        if (remainingWork-- <= -candidates.size() / 4 || held.isReleased) {
           return false;
         }
         if (other.record.anchor().equals(held.record.anchor())) {

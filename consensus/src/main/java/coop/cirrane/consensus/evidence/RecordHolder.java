@@ -63,10 +63,11 @@ final class RecordHolder {
     if ((added.isOwn || !current.isIgnored(senderId))
         && (selfIndex < 0
             || state.epoch().snapshot().getVoterNumber(selfIndex) != added.voterNumber)
-        && !records.containsCopy(added)
         && !records.tryAddRecord(added)
-        // An honest relay fills its total in a stall, when priorities would add to the work.
-        && (added.isOwn || records.isRelayedRouteFull(added))) {
+        // Honest signers fill the quotas in a backlog, to whose work the priorities would add.
+        && !checker.isBacklogged()
+        && records.isRouteFull(added)
+        && !records.containsCopy(added)) {
       replaceRecords(added, state);
     }
   }
@@ -88,15 +89,14 @@ final class RecordHolder {
    * displaces nothing that it follows, and nothing of a higher priority.
    */
   private void replaceRecords(HeldRecord added, EngineState state) {
-    records
-        .streamRoute(added)
+    records.listRoute(added).stream()
         .filter(
             held ->
                 held.record.anchor().equals(added.record.anchor())
                     && held.conflictsWith(added.record))
         .findFirst()
         .ifPresent(held -> checker.reportPair(held, added));
-    List<HeldRecord> route = new ArrayList<>(records.streamRoute(added).toList().reversed());
+    List<HeldRecord> route = new ArrayList<>(records.listRoute(added).reversed());
     route.sort(Comparator.comparingInt(held -> getPriority(held, state)));
     for (HeldRecord held : route) {
       if (added.isReleased || getPriority(held, state) > getPriority(added, state)) {
@@ -126,36 +126,33 @@ final class RecordHolder {
   /** Releases the records of the block, and makes those due that one of them contradicts. */
   void onCommitted(BlockOutcome outcome) {
     anchors.addBlock(outcome.block());
-    if (records.getRecords().isEmpty()) {
+    if (records.getByteCount() == 0) {
       return;
     }
     Snapshot snapshot = outcome.epoch().snapshot();
     Set<RangeRecord> skippingRecords = Sets.newIdentityHashSet();
     skippingRecords.addAll(outcome.skippingRecords());
     for (RangeRecord recorded : outcome.block().listRecords()) {
+      int messageHash = HeldRecords.hashMessage(recorded);
       for (int nodeIndex : recorded.attestation().listNodeIndexes(snapshot)) {
         int voterNumber = snapshot.getVoterNumber(nodeIndex);
-        if (records.hasVoter(voterNumber)) {
-          for (HeldRecord held : List.copyOf(records.getRecords(voterNumber))) {
-            compareWithRecorded(held, recorded, skippingRecords.contains(recorded));
+        for (HeldRecord held : records.listCandidates(voterNumber, messageHash)) {
+          if (held.record.hasMessageOf(recorded)) {
+            held.isRecorded = true;
+            // Execution compares no ballot past its deadline.
+            if (!skippingRecords.contains(recorded)) {
+              records.releaseRecord(held);
+            }
+          }
+        }
+        for (HeldRecord held : records.getComparedRecords(voterNumber)) {
+          if (held.conflictsWith(recorded)) {
+            held.nextNumber = held.record.choices().firstNumber();
+            held.retentionStartMs = clock.getTimeMs();
+            records.setDueMs(held, replica.getNowMs());
           }
         }
       }
-    }
-  }
-
-  private void compareWithRecorded(HeldRecord held, RangeRecord recorded, boolean isSkipping) {
-    if (held.record.hasMessageOf(recorded)) {
-      held.isRecorded = true;
-      // Execution compares no ballot past its deadline.
-      if (!isSkipping) {
-        records.releaseRecord(held);
-      }
-    } else if (held.nextNumber != held.record.choices().firstNumber()
-        && held.conflictsWith(recorded)) {
-      held.nextNumber = held.record.choices().firstNumber();
-      held.dueMs = replica.getNowMs();
-      held.retentionStartMs = clock.getTimeMs();
     }
   }
 
@@ -165,7 +162,7 @@ final class RecordHolder {
 
   /** Returns records that this node first forwarded before {@code sentBeforeMs}. */
   Stream<RangeRecord> streamOverdueRecords(long sentBeforeMs) {
-    return records.getRecords().stream()
+    return records.forwardedRecords.stream()
         .filter(held -> held.firstForwardedMs < sentBeforeMs)
         .map(held -> held.record)
         .limit(RecordChecker.MAX_FORWARDED_COUNT)
@@ -194,7 +191,7 @@ final class RecordHolder {
       if (entry.isFinished()) {
         held.nextNumber = -1;
         held.hasUncountedBallot = true;
-        held.dueMs = Long.MAX_VALUE;
+        records.setDueMs(held, Long.MAX_VALUE);
         records.markFinished(held);
       } else {
         checker.releaseIfCounted(held);
@@ -203,11 +200,11 @@ final class RecordHolder {
     restoredEntries.clear();
   }
 
-  long countBytes() {
-    return records.getRecords().stream().mapToLong(HeldRecord::estimateByteCount).sum();
+  long getByteCount() {
+    return records.getByteCount();
   }
 
   Stream<LogEntry> streamCarriedEntries() {
-    return records.getRecords().stream().map(HeldRecord::toLogEntry);
+    return records.streamRecords().map(HeldRecord::toLogEntry);
   }
 }
