@@ -132,7 +132,7 @@ class Version1NetworkTest {
       assertTrue(isOverdue || name.equals("open"));
     }
     JsonNode versions = runCommand("status", laggingNode, genesis).getJson().get("versions");
-    assertEquals(2, versions.get("rules_version").asInt());
+    assertEquals(4, versions.get("rules_version").asInt());
     assertEquals(versions.get("total_weight"), versions.at("/readiness/0/ready_weight"));
   }
 
