@@ -65,7 +65,7 @@ An unfiltered period needs no second node: times never fall, so an entry and its
 
 - An answer is only reported if no honest node gives it in time. The output says so, and names the nodes.
 - One faulty node can fail a dry run with a false verdict, or with a false refusal of a deadline or a duplicate. The error names it. Late ballots of rules versions 1 to 3 have no heights, so a difference there fails too.
-- Two faulty nodes can still confirm the refusal of a *submission*. Asking a third would leave a copy there, and make a clean refusal unknown whenever that node is paused.
+- Two refusals of a *submission* now also wait for the remaining nodes, and stand only if those refuse or are down. The price is a copy at a third node: if that one pauses with it, a conditional refusal becomes `unavailable`.
 - A filtered page needs a quorum now, also before the end of the ledger. Every URL does the work of a filtered page, and of `report`.
 - A pruned block cannot decide a dispute on its records.
 

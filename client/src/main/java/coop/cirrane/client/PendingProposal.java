@@ -28,6 +28,9 @@ final class PendingProposal {
   /** The nodes that called the proposal invalid. */
   final Map<StreamConnection, ErrorCode> refusers = new HashMap<>(0);
 
+  /** A refusal that two nodes have given, while the remaining ones are asked. */
+  @Nullable ApiError confirmedRefusal;
+
   final Deliveries deliveries = new Deliveries();
 
   /** Null if the client only waits for the outcome. */

@@ -206,6 +206,13 @@ final class ReceiptTracker implements StreamPool.Listener {
   }
 
   private void route(PendingProposal pending, long nowNs) {
+    ApiError refusal = pending.confirmedRefusal;
+    if (refusal != null
+        && (pending.holders.isEmpty() || !refusal.code().isConditional())
+        && !awaitsFurtherNode(pending, nowNs)) {
+      fail(pending, refusal);
+      return;
+    }
     if (nowNs - pending.retryTimeNs < 0) {
       return;
     }
@@ -276,6 +283,19 @@ final class ReceiptTracker implements StreamPool.Listener {
                     connection.isSuspect()
                         || pending.holders.contains(connection)
                         || pending.refusers.containsKey(connection));
+  }
+
+  /** Returns whether a node that has not refused is not down, or can be asked over plain HTTP. */
+  private boolean awaitsFurtherNode(PendingProposal pending, long nowNs) {
+    for (StreamConnection connection : connections) {
+      if (!pending.refusers.containsKey(connection)) {
+        pool.useConnection(connection, nowNs);
+        if (!(connection.hasFailed() || connection.isDown(nowNs)) || connection.lacksUpgrade()) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns whether one node has refused, and no other is reachable or may hold a copy. */
@@ -371,16 +391,14 @@ final class ReceiptTracker implements StreamPool.Listener {
     standbyMonitor.onAnswered(connection, pending, nowNs);
     pending.deliveries.recordError(connection.getNode(), error);
     if (!error.code().isRetryable()) {
-      // A refusal carries no proof, so a second node has to confirm it.
+      // A refusal carries no proof, so a second node has to confirm it, and any node can refute it.
       pending.lastError = error;
-      boolean isConfirmed = pending.refusers.containsValue(error.code());
+      if (pending.refusers.containsValue(error.code())) {
+        pending.confirmedRefusal = error;
+      }
       pending.refusers.put(connection, error.code());
       budget.recordRefusal();
-      if (isConfirmed && (pending.holders.isEmpty() || !error.code().isConditional())) {
-        fail(pending, error);
-      } else {
-        route(pending, nowNs);
-      }
+      route(pending, nowNs);
       return;
     }
     if (pending.refusers.isEmpty()) {

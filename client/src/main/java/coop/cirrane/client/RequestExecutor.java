@@ -324,22 +324,21 @@ final class RequestExecutor {
       continueCall(attemptCount % nodes.size() != 0);
     }
 
-    /** Any node's answer refutes the refusals of a read, so a read asks the remaining nodes too. */
+    /** Any node's answer refutes the refusals, so the remaining nodes are asked too. */
     private void confirmRefusal(ErrorCode code) {
       refusal = describeRefusal(code);
-      if (!isSubmission) {
-        listAwaitedNodes().stream()
-            .filter(node -> !attemptsByNode.containsKey(node))
-            .forEach(this::sendRequest);
-        stragglerTimer =
-            clock.startTimer(
-                eventLoop,
-                Math.min(NodePoll.STRAGGLER_TIMEOUT_NS, getRemainingNs(timeout) / 2),
-                () -> {
-                  listAwaitedNodes().forEach(nodeOrder::recordMissedPoll);
-                  continueCall(false);
-                });
-      }
+
+      listAwaitedNodes().stream()
+          .filter(node -> !attemptsByNode.containsKey(node))
+          .forEach(this::sendRequest);
+      stragglerTimer =
+          clock.startTimer(
+              eventLoop,
+              Math.min(NodePoll.STRAGGLER_TIMEOUT_NS, getRemainingNs(timeout) / 2),
+              () -> {
+                listAwaitedNodes().forEach(nodeOrder::recordMissedPoll);
+                continueCall(false);
+              });
     }
 
     private ApiError describeRefusal(ErrorCode code) {
@@ -361,9 +360,8 @@ final class RequestExecutor {
         refusal = describeRefusal(refusalsByNode.firstEntry().getValue().code());
       }
       if (refusal != null
-          && (isSubmission
-              ? attemptsByNode.isEmpty() || !refusal.code().isConditional()
-              : listAwaitedNodes().isEmpty())) {
+          && listAwaitedNodes().isEmpty()
+          && (attemptsByNode.isEmpty() || !isSubmission || !refusal.code().isConditional())) {
         fail(refusal);
       }
       if (!result.isDone()) {

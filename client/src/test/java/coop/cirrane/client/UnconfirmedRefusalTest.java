@@ -1,6 +1,7 @@
 package coop.cirrane.client;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import coop.cirrane.core.api.ApiError;
@@ -17,6 +18,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first node refuses a valid proposal on its stream. */
 class UnconfirmedRefusalTest {
@@ -70,6 +73,39 @@ class UnconfirmedRefusalTest {
     assertInstanceOf(StreamFrame.Submit.class, second.takeFrame());
     second.close();
     assertUnknownResult();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void asksAThirdNodeAfterTwoEqualRefusalsUnlessItIsDown(boolean isThirdNodeUp)
+      throws InterruptedException {
+    try (ScriptedNode faulty = new ScriptedNode();
+        ScriptedNode accomplice = new ScriptedNode();
+        ScriptedNode honest = new ScriptedNode()) {
+      CirraneClient client =
+          new CirraneClient(
+              context, List.of(faulty.getUrl(), accomplice.getUrl(), honest.getUrl()));
+      CompletableFuture<Boolean> connected = client.connect();
+      faulty.sendFrame(new StreamFrame.Pong(true, 0));
+      connected.join();
+      CompletableFuture<?> outcome = client.propose(proposal, Duration.ofMinutes(1));
+      refuseProposal(faulty, ErrorCode.INVALID_VALUE);
+      accomplice.sendFrame(new StreamFrame.Pong(true, 0));
+      refuseProposal(accomplice, ErrorCode.INVALID_VALUE);
+      if (isThirdNodeUp) {
+        honest.sendFrame(new StreamFrame.Pong(true, 0));
+        assertInstanceOf(StreamFrame.Submit.class, honest.takeFrame());
+        assertFalse(outcome.isDone());
+        honest.sendFrame(
+            new StreamFrame.Refused(
+                List.of(proposal.id()), new ApiError(ErrorCode.INVALID_VALUE, "refused")));
+      }
+      assertEquals(
+          ErrorCode.INVALID_VALUE,
+          assertInstanceOf(ApiException.class, outcome.handle((_, cause) -> cause).join())
+              .getError()
+              .code());
+    }
   }
 
   @Test

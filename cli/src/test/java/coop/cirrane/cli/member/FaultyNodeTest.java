@@ -274,6 +274,20 @@ class FaultyNodeTest {
   }
 
   @Test
+  void submitsDespiteTheRefusalsOfTwoFaultyNodes() {
+    faultyNode.setFault(Fault.REFUSE);
+    SignedProposal signed = cluster.createProposal("open-refused-twice", "1");
+    CirraneClient client =
+        cluster.createClient(
+            faultyNode.getUrl(), faultyNode.getUrl().resolve("/"), cluster.getUrl(1));
+    assertEquals(signed.id(), client.submit(signed, TIMEOUT).join().proposalId());
+    TestSupport.waitUntil(
+        "the proposal is open",
+        () -> cluster.get(1, "/v1/proposals/" + signed.id() + "/tally").statusCode() == 200);
+    runAsMember("withdraw", signed.id()).assertExitCode(0);
+  }
+
+  @Test
   void acceptsNoStaleHeadWhileAnotherAnswerIsArriving() throws IOException {
     faultyNode.setFault(Fault.REPLAY);
     try (FaultyNode slowProxy = new FaultyNode(cluster)) {
