@@ -33,4 +33,5 @@ A node that was down lacks those of its absence, so the route for them promises 
 
 - After a power loss the log can hold votes of an epoch that the ledger lacks. The first version dropped them, and 15 of 150 seeds of `HolderCrashScenario` lost their proof. They now wait for their epoch, and no seed fails.
 - A forged forwarded vote created its window before the check of its signature, so a flood filled the memory with empty windows.
-- The package was to shrink from 4,650 lines to 1,800. It has about 2,900: 1,350 for votes, 900 for records and 650 for the log and the entry point.
+- Each maintenance run raised the threshold of the next eviction, so votes that arrived at under 16 MB/s never met the limit of 64 MiB. A node held 175 MB in `EvidenceCostTest.theVotesOfPastWindowsHaveATotalLimit`.
+- The package was to shrink from 4,650 lines to 1,800. It has about 3,050: 1,400 for votes, 1,000 for records and 650 for the log and the entry point.

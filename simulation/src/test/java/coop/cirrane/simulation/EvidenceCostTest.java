@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
+import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.SubmittedRecord;
@@ -17,6 +18,7 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.vote.Statement;
+import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.byzantine.Flood;
@@ -228,5 +230,48 @@ class EvidenceCostTest extends OffenseTest {
 
     long byteCount = MemoryInvariant.measure(holder).byteCount();
     assertTrue(byteCount < 32 << 20, "the node holds " + byteCount + " bytes");
+  }
+
+  /** Each of these votes awaits forwarding, so only the total limit moves its window to a row. */
+  @Test
+  void theVotesOfPastWindowsHaveATotalLimit() {
+    int signerCount = 40;
+    int windowCount = 240;
+    ClusterOptions options =
+        new ClusterOptions(
+            1,
+            IntStream.range(0, signerCount + 4)
+                .mapToObj(index -> index < signerCount ? 1 : 1_000)
+                .toList());
+    IntStream.range(0, signerCount).forEach(index -> options.setBehavior(index, SCRIPTED));
+    start(options);
+    while (Views.getWindow(cluster.getLeader().getStatus().view()) <= windowCount) {
+      cluster.getLeader().execute(Replica::yieldLeadership);
+      cluster.advanceTime(Duration.ofMillis(200));
+    }
+    SimulatedNode holder = getFollowers().getFirst();
+    for (long window = 0; window < windowCount; window++) {
+      for (int index = 0; index < signerCount; index++) {
+        Adversary adversary = new Adversary(cluster.getNode(index).getProcess());
+        for (long view = Views.getFirstView(window); view <= Views.getLastView(window); view++) {
+          for (VoteKind kind : List.of(VoteKind.NOTARIZE, VoteKind.NULLIFY)) {
+            adversary
+                .process()
+                .transmit(
+                    List.of(holder.getId()),
+                    adversary.signVote(
+                        kind == VoteKind.NULLIFY
+                            ? Statement.createNullify(view)
+                            : new Statement(kind, view, adversary.drawDigest())));
+          }
+        }
+      }
+      cluster.advanceTime(Duration.ofMillis(50));
+    }
+
+    long byteCount = MemoryInvariant.measure(holder).byteCount();
+    assertTrue(
+        byteCount > 32 << 20 && byteCount < 80 << 20, "the node holds " + byteCount + " bytes");
+    assertProposalPasses();
   }
 }

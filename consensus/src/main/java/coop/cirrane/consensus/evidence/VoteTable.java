@@ -294,12 +294,15 @@ final class VoteTable implements EpochVerifier.Listener {
   private void evictIfFull() {
     if (byteCount > nextEvictionByteCount) {
       evictWindows(MAX_BYTES - MAX_BYTES / 8, _ -> true);
+      // The active windows alone can exceed the limit.
+      nextEvictionByteCount = Math.max(MAX_BYTES, byteCount + MAX_BYTES / 8);
     }
   }
 
   /** {@code isFinished} tells whether a window has no vote left to forward. */
   void runMaintenance(Predicate<VoteWindow> isFinished) {
     updateFloor();
+    nextEvictionByteCount = MAX_BYTES;
     if (!log.isRotating()) {
       evictWindows(
           CACHE_BYTES, window -> clock.hasExpired(window.lastUsedMs) && isFinished.test(window));
@@ -324,7 +327,6 @@ final class VoteTable implements EpochVerifier.Listener {
         windows.remove(window.start);
       }
     }
-    nextEvictionByteCount = Math.max(MAX_BYTES, byteCount + MAX_BYTES / 8);
   }
 
   /** Counts the windows back through the closed epochs, and deletes the rows of earlier ones. */
