@@ -145,7 +145,7 @@ class ComparedReadsTest {
             + withdrawn.id()
             + " --token-file="
             + directory.resolve("node-3/operator.token"));
-    waitForAllBallots();
+    waitForAllBallots(cluster);
   }
 
   @AfterAll
@@ -226,11 +226,15 @@ class ComparedReadsTest {
         () -> fetchJson(getTallyPath(proposal)).at("/tally/yes_weight").asInt() > 0);
   }
 
-  private static void waitForAllBallots() {
+  static void waitForAllBallots(ApiCluster votingCluster) {
     TestSupport.waitUntil(
         "each passed proposal has all ballots",
         () ->
-            fetchJson(ENTRIES_PATH + "?ballots=true&outcome=passed").findValues("ballots").stream()
+            Json.parse(
+                    votingCluster.get(1, ENTRIES_PATH + "?ballots=true&outcome=passed").body(),
+                    JsonNode.class)
+                .findValues("ballots")
+                .stream()
                 .allMatch(
                     ballots ->
                         CharMatcher.is('y')

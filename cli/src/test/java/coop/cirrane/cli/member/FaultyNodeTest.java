@@ -94,10 +94,19 @@ class FaultyNodeTest {
   private static SignedProposal openProposal(String key) {
     SignedProposal open = cluster.createProposal("open-" + key, "1");
     honestClient.submit(open, TIMEOUT).join();
-    TestSupport.waitUntil(
-        "the proposal is open",
-        () -> cluster.get(1, "/v1/proposals/" + open.id() + "/tally").statusCode() == 200);
+    waitForBallot(open);
     return open;
+  }
+
+  /** Only node-1 votes on an open proposal. */
+  private static void waitForBallot(SignedProposal open) {
+    TestSupport.waitUntil(
+        "node-1 has voted",
+        () ->
+            cluster
+                .get(1, "/v1/proposals/" + open.id() + "/tally")
+                .body()
+                .contains("\"yes_weight\":25"));
   }
 
   private static String joinUrls() {
@@ -166,6 +175,8 @@ class FaultyNodeTest {
 
   /** Each query can wait 5 s for a node that stalls or is unavailable, so they run together. */
   private void assertHonestAnswers(String urls) {
+    // A late ballot of an earlier test would change the report between its two runs.
+    ComparedReadsTest.waitForAllBallots(cluster);
     List<String> queries = listQueries(directory);
     List<String> expected =
         queries.stream().map(query -> runQuery(cluster.getUrl(1), query)).toList();
@@ -281,9 +292,7 @@ class FaultyNodeTest {
         cluster.createClient(
             faultyNode.getUrl(), faultyNode.getUrl().resolve("/"), cluster.getUrl(1));
     assertEquals(signed.id(), client.submit(signed, TIMEOUT).join().proposalId());
-    TestSupport.waitUntil(
-        "the proposal is open",
-        () -> cluster.get(1, "/v1/proposals/" + signed.id() + "/tally").statusCode() == 200);
+    waitForBallot(signed);
     runAsMember("withdraw", signed.id()).assertExitCode(0);
   }
 
