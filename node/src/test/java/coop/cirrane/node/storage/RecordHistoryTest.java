@@ -4,14 +4,21 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.block.ReadPoint;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.InMemoryLedgerStore;
 import coop.cirrane.ledger.LedgerStore;
+import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.checkpoint.HistoryBackfill;
+import coop.cirrane.ledger.engine.EngineChain;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -137,6 +145,44 @@ class RecordHistoryTest {
       backfill(source, storage, Long.MAX_VALUE);
       assertEquals(0, storage.getArchive().getFirstHeldIndex());
       ledger.assertComplete(storage);
+    }
+  }
+
+  @ParameterizedTest(name = "isAfterBoundary={0}")
+  @ValueSource(booleans = {false, true})
+  void neverOmitsTheLateBallotOfADamagedBlock(boolean isAfterBoundary) throws IOException {
+    EngineChain chain = EngineChain.createFenced(10, 10, 10, 10, 10);
+    SignedProposal proposal =
+        isAfterBoundary
+            ? chain.createProposal(ProposalType.WEIGHT_CHANGE, TestNetwork.getNodeId(1), "11")
+            : chain.createPlainProposal(60_000);
+    long number = chain.openProposals(proposal);
+    chain.vote(number, "y", 0, 1, 2, 3);
+    assertEquals(isAfterBoundary, chain.commitEmptyBlock().block().header().closesEpoch());
+    RandomLedger ledger = RandomLedger.wrapChain(chain);
+    List<Entry> decisions = chain.store().listEntries().subList(0, 1);
+    try (LedgerStorage storage = ledger.openFilledStorage(directory)) {
+      storage.getStore().sealSegments();
+      chain.vote(number, "n", 4);
+      // The state needs the block until the page has left it.
+      chain.advanceTime(proposal.proposal().deadlineMs() - chain.getTimeMs() + 20_000);
+      chain.commitEmptyBlock();
+      chain.commitEmptyBlock();
+      ledger.copyBlocks(storage.getLedger(), ledger.getHeight());
+      assertEquals(Choice.NO, storage.getArchive().readRecordedChoices(0).get(4));
+    }
+    TestFiles.flipBit(TestFiles.listSegments(directory).getLast(), 40);
+    try (LedgerStorage storage = ledger.openStorage(directory)) {
+      LedgerArchive archive = storage.getArchive();
+      Head head = archive.findLatestHead().orElseThrow();
+      ReadPoint point = archive.getTallies().getReadPoint(ledger.getHeight());
+      List<Executable> reads =
+          List.of(
+              () -> archive.getTallies().createFinalTally(decisions.getFirst(), point, 0),
+              () -> archive.readBallots(decisions),
+              () -> archive.readRecordedChoices(0),
+              () -> archive.getProofs().createReceipt(0, head, 0, true));
+      reads.forEach(read -> assertThrows(HistoryUnavailableException.class, read));
     }
   }
 
