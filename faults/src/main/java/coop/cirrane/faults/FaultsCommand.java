@@ -218,7 +218,6 @@ public final class FaultsCommand {
                     recorder.getSubmitter().getPendingCount(),
                     recorder.getLatestEpoch().number()));
       }
-      recorder.reopenProposals();
       recorder.finish(timeout, false);
     }
   }

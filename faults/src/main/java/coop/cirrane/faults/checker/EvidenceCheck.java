@@ -13,6 +13,7 @@ import coop.cirrane.faults.history.Event;
 import coop.cirrane.faults.history.History;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -22,15 +23,24 @@ final class EvidenceCheck {
 
   private EvidenceCheck() {}
 
-  static void checkOffenses(History history, FinalLedger ledger, Violations violations) {
+  static void checkOffenses(
+      History history, FinalLedger ledger, LostJournals lostJournals, Violations violations) {
     Set<Charge> committed = new LinkedHashSet<>();
     history
         .listEvents(Event.DoubleSign.class)
         .forEach(sign -> committed.add(new Charge(sign.nodeId(), sign.epoch(), sign.kind())));
     Set<String> faultyIds = history.computeFaultyIds();
+    Set<Charge> contradicted = new HashSet<>();
+    history
+        .listEvents(Event.ChangedChoice.class)
+        .forEach(
+            change ->
+                contradicted.add(
+                    new Charge(change.nodeId(), change.epoch(), OffenseKind.CONFLICTING_BALLOTS)));
     Set<Charge> recorded = new HashSet<>();
     for (Event.FinalEntry item : ledger.items) {
       if (item.entry().content() instanceof Entry.Offense offense) {
+        var proven = new Charge(offense.nodeId(), offense.offenseEpoch(), offense.kind());
         violations.check(
             faultyIds.contains(offense.nodeId()),
             Promise.NO_FALSE_ACCUSATION,
@@ -38,28 +48,44 @@ final class EvidenceCheck {
             item.entry().index(),
             offense);
         violations.check(
-            recorded.add(new Charge(offense.nodeId(), offense.offenseEpoch(), offense.kind())),
+            recorded.add(proven),
             Promise.OFFENSES_PROVEN,
             "entry %s repeats %s",
             item.entry().index(),
             offense);
         violations.check(
-            isProven(offense, item.evidence(), ledger),
+            isProven(proven, item, ledger)
+                && (!(item.evidence() instanceof Evidence.OfContradiction)
+                    || contradicted.contains(proven)),
             Promise.OFFENSES_PROVEN,
             "entry %s has no valid evidence for %s",
             item.entry().index(),
             offense);
-        committed.removeIf(
-            charge ->
-                charge.nodeId.equals(offense.nodeId())
-                    && Event.DoubleSign.isProvenBy(charge.epoch, charge.kind, offense));
+        committed.remove(proven);
+        // A record names no epoch, so a boundary can come between its sending and its entry.
+        findProposalNumber(item.evidence())
+            .map(ledger::getOpeningEpoch)
+            .filter(epoch -> Event.DoubleSign.isProvenBy(epoch, offense.kind(), offense))
+            .ifPresent(
+                epoch -> committed.remove(new Charge(offense.nodeId(), epoch, offense.kind())));
       } else if (item.entry().content() instanceof Entry.Conflict conflict) {
         violations.check(
+            isProven(
+                new Charge(conflict.nodeId(), conflict.conflictEpoch(), conflict.kind()),
+                item,
+                ledger),
+            Promise.OFFENSES_PROVEN,
+            "entry %s has no valid evidence for %s",
+            item.entry().index(),
+            conflict);
+        violations.check(
             faultyIds.contains(conflict.nodeId())
-                || history.listEvents(Event.LostJournal.class).stream()
-                    .anyMatch(loss -> loss.nodeId().equals(conflict.nodeId())),
+                || findProposalNumber(item.evidence())
+                    .flatMap(ledger::findProposalId)
+                    .filter(id -> lostJournals.isSecondChoiceExcused(conflict.nodeId(), id))
+                    .isPresent(),
             Promise.CHOSEN_ONCE,
-            "entry %s names an honest node that kept its journal: %s",
+            "entry %s names an honest node that no lost journal excuses: %s",
             item.entry().index(),
             conflict);
       }
@@ -68,17 +94,25 @@ final class EvidenceCheck {
         charge -> violations.check(false, Promise.OFFENSES_PROVEN, "the ledger lacks %s", charge));
   }
 
-  private static boolean isProven(
-      Entry.Offense offense, @Nullable Evidence evidence, FinalLedger ledger) {
-    Epoch epoch = ledger.findEpoch(offense.offenseEpoch()).orElse(null);
+  private static Optional<Long> findProposalNumber(@Nullable Evidence evidence) {
+    return switch (evidence) {
+      case Evidence.OfRecords pair -> Optional.of(pair.proposalNumber());
+      case Evidence.OfContradiction contradiction -> Optional.of(contradiction.proposalNumber());
+      case null, default -> Optional.empty();
+    };
+  }
+
+  private static boolean isProven(Charge charge, Event.FinalEntry item, FinalLedger ledger) {
+    Epoch epoch = ledger.findEpoch(charge.epoch).orElse(null);
+    Evidence evidence = item.evidence();
     return epoch != null
         && evidence != null
-        && evidence.computeHash().equals(offense.evidenceHash())
-        && evidence.kind() == offense.kind()
+        && item.entry().findEvidenceHash().equals(Optional.of(evidence.computeHash()))
+        && evidence.kind() == charge.kind
         && verifyEvidence(evidence, epoch, ledger)
         && evidence
             .streamOffenders()
-            .anyMatch(index -> index == epoch.snapshot().indexOf(offense.nodeId()));
+            .anyMatch(index -> index == epoch.snapshot().indexOf(charge.nodeId));
   }
 
   private static boolean verifyEvidence(Evidence evidence, Epoch epoch, FinalLedger ledger) {

@@ -1,6 +1,7 @@
 package coop.cirrane.faults.checker;
 
 import coop.cirrane.core.block.EpochTransition;
+import coop.cirrane.core.block.HeaderExtension;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
@@ -36,6 +37,11 @@ final class FinalLedger {
   final MerkleTree tree;
   private final Map<Digest, Long> decisionIndexes = new HashMap<>();
   private final Map<TypedKey, NavigableSet<Long>> writeIndexes = new HashMap<>();
+  private final Map<Long, Digest> proposalIdsByNumber = new HashMap<>();
+
+  /** For each closed epoch, the first proposal number of the next one. */
+  private final List<Long> endNumbers = new ArrayList<>();
+
   private final List<Long> boundaryIndexes = new ArrayList<>();
 
   FinalLedger(History history, Violations violations) {
@@ -47,6 +53,13 @@ final class FinalLedger {
       for (EpochTransition transition :
           history.listEvents(Event.End.class).getFirst().transitions()) {
         epochs.add(transition.verifyAndApply(NativeSignatureScheme.INSTANCE, epochs.getLast()));
+        endNumbers.add(
+            transition
+                .closingHead()
+                .header()
+                .extension()
+                .map(HeaderExtension::firstProposalNumber)
+                .orElse(0L));
       }
     } catch (IllegalArgumentException e) {
       violations.check(false, Promise.CERTIFIED_COMMITS, "invalid transition: %s", e.getMessage());
@@ -69,6 +82,10 @@ final class FinalLedger {
           earlierIndex,
           index,
           decision.proposalId());
+      decision
+          .count()
+          .ifPresent(
+              count -> proposalIdsByNumber.put(count.proposalNumber(), decision.proposalId()));
       Proposal proposal = item.proposal();
       if (decision.outcome() == Outcome.PASSED && proposal != null) {
         for (KeyChange change : proposal.changes()) {
@@ -114,6 +131,15 @@ final class FinalLedger {
       number--;
     }
     return number;
+  }
+
+  /** Returns empty unless the proposal is decided. */
+  Optional<Digest> findProposalId(long proposalNumber) {
+    return Optional.ofNullable(proposalIdsByNumber.get(proposalNumber));
+  }
+
+  long getOpeningEpoch(long proposalNumber) {
+    return endNumbers.stream().filter(endNumber -> endNumber <= proposalNumber).count();
   }
 
   long getDecisionIndex(Digest proposalId) {

@@ -2,7 +2,6 @@ package coop.cirrane.faults.checker;
 
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.faults.history.Answer;
 import coop.cirrane.faults.history.Event;
 import coop.cirrane.faults.history.History;
@@ -43,39 +42,22 @@ public final class HistoryChecker {
       new FreshnessCheck(ledger, heads).checkReplies(history, violations);
       new WeightCheck(history, ledger, violations).checkAll(heads);
       ExpiryCheck.checkExpiries(history, ledger, violations);
-      EvidenceCheck.checkOffenses(history, ledger, violations);
-      checkChoices(history, ledger, violations);
+      var lostJournals = new LostJournals(history, ledger);
+      EvidenceCheck.checkOffenses(history, ledger, lostJournals, violations);
+      checkChoices(history, lostJournals, violations);
       checkRecovery(history, violations);
     }
     return new Report(
         violations.getCounts(), violations.getExamples(), counts, computeMaxCommitGapMs(history));
   }
 
-  /**
-   * A lost journal excuses a second choice only on a proposal that was open at the loss, and on
-   * which the webhook varies its answers.
-   */
-  private static void checkChoices(History history, FinalLedger ledger, Violations violations) {
+  private static void checkChoices(
+      History history, LostJournals lostJournals, Violations violations) {
     Set<String> faultyIds = history.computeFaultyIds();
-    List<Event.LostJournal> lostJournals = history.listEvents(Event.LostJournal.class);
-    Map<Digest, Long> submitTimesNs = history.computeSubmitTimesNs();
-    Map<Digest, Long> receiptTimesNs = history.computeReceiptTimesNs();
     for (Event.ChangedChoice change : history.listEvents(Event.ChangedChoice.class)) {
-      long index = ledger.getDecisionIndex(change.proposalId());
-      Proposal proposal = ledger.contains(index) ? ledger.getItem(index).proposal() : null;
-      long submitTimeNs = submitTimesNs.getOrDefault(change.proposalId(), 0L);
-      long receiptTimeNs = receiptTimesNs.getOrDefault(change.proposalId(), Long.MAX_VALUE);
-      boolean isExcused =
-          proposal != null
-              && ExpectedChoices.isVarying(proposal)
-              && lostJournals.stream()
-                  .filter(loss -> loss.nodeId().equals(change.nodeId()))
-                  .anyMatch(
-                      loss ->
-                          loss.timeNs() == null
-                              || (submitTimeNs <= loss.timeNs() && loss.timeNs() <= receiptTimeNs));
       violations.check(
-          isExcused || faultyIds.contains(change.nodeId()),
+          faultyIds.contains(change.nodeId())
+              || lostJournals.isSecondChoiceExcused(change.nodeId(), change.proposalId()),
           Promise.CHOSEN_ONCE,
           "an honest node: %s",
           change);

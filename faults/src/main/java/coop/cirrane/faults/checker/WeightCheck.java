@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replays the weights from the genesis and the passed decisions, and recounts every outcome. It
@@ -47,7 +48,8 @@ record WeightCheck(History history, FinalLedger ledger, Violations violations) {
           if (!ledger.hasEntry(decided.ledgerIndex(), decided.entryHash())) {
             return; // ChainCheck reports it.
           }
-          checkBallots(decided, faultyIds, expectedChoices);
+          checkBallots(
+              decided, faultyIds, expectedChoices, timelyIdsByProposal.get(decided.proposalId()));
           long submitTimeNs = submitTimesNs.getOrDefault(decided.proposalId(), Long.MIN_VALUE);
           for (Event.Outage outage : outages) {
             if (outage.startNs() < submitTimeNs && reply.endNs() < outage.endNs()) {
@@ -196,8 +198,12 @@ record WeightCheck(History history, FinalLedger ledger, Violations violations) {
     return nodeIds.stream().mapToLong(nodeId -> weights.getOrDefault(nodeId, 0)).sum();
   }
 
+  /** {@code timelyIds} is null unless the entry is after the deadline. */
   private void checkBallots(
-      Answer.Decided decided, Set<String> faultyIds, ExpectedChoices expectedChoices) {
+      Answer.Decided decided,
+      Set<String> faultyIds,
+      ExpectedChoices expectedChoices,
+      @Nullable List<String> timelyIds) {
     Event.FinalEntry item = ledger.getItem(decided.ledgerIndex());
     Snapshot snapshot =
         ledger.findEpoch(ledger.getWeightEpoch(item)).map(Epoch::snapshot).orElse(null);
@@ -220,6 +226,12 @@ record WeightCheck(History history, FinalLedger ledger, Violations violations) {
               || faultyIds.contains(node.nodeId()),
           Promise.THRESHOLDS_MET,
           "%s counts a ballot that %s did not cast",
+          decided,
+          node.nodeId());
+      violations.check(
+          choice == '-' || timelyIds == null || timelyIds.contains(node.nodeId()),
+          Promise.THRESHOLDS_MET,
+          "%s counts a ballot of %s that no block recorded by the deadline",
           decided,
           node.nodeId());
     }

@@ -22,6 +22,7 @@ import java.util.Optional;
  * proposals that they opened.
  */
 final class ChoiceComparator {
+  /** Beyond it, only the first change of each node in each epoch is kept. */
   private static final int MAX_CHANGE_COUNT = 100_000;
 
   /** The first choice of each voter number, and the voters that a block recorded in time. */
@@ -31,6 +32,7 @@ final class ChoiceComparator {
   private final Map<Long, Column> columnsByNumber = new HashMap<>();
   private final Map<Integer, String> nodeIdsByVoter = new HashMap<>();
   private final List<Event> changes = new ArrayList<>();
+  private final Map<String, Long> lastChangeEpochsByNode = new HashMap<>();
   private long comparedCount;
 
   /** Takes the chain's next block. {@code snapshot} is that of the block's epoch. */
@@ -72,7 +74,10 @@ final class ChoiceComparator {
             Choice first = column.choices.putIfAbsent(voterNumber, choice);
             if (first != null) {
               comparedCount++;
-              if (first != choice && changes.size() < MAX_CHANGE_COUNT) {
+              if (first != choice
+                  && (changes.size() < MAX_CHANGE_COUNT
+                      || lastChangeEpochsByNode.getOrDefault(nodeId, -1L) < snapshot.epoch())) {
+                lastChangeEpochsByNode.put(nodeId, snapshot.epoch());
                 changes.add(
                     new Event.ChangedChoice(
                         nodeId, column.proposalId, snapshot.epoch(), first, choice));

@@ -242,16 +242,6 @@ public final class Recorder implements AutoCloseable {
     return new KeyChange(ProposalType.WEIGHT_CHANGE, node.nodeId(), Integer.toString(weight));
   }
 
-  /**
-   * Starts a new epoch, which opens all undecided proposals again. A node that lost its journal
-   * casts no ballot on earlier batches, so their proposals may otherwise stay open until their
-   * deadlines.
-   */
-  public void reopenProposals() {
-    submitter.submitProposal(
-        submitter.signProposal(List.of(drawWeightChange(random)), Submitter.DEADLINE, random));
-  }
-
   /** Connects to the network with the keys of {@code nodeId}, whose own process must not run. */
   public DoubleSigner connectDoubleSigner(String nodeId) throws IOException {
     DoubleSigner signer =

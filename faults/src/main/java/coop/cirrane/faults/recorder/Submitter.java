@@ -188,11 +188,6 @@ public final class Submitter implements AutoCloseable {
     return pendingIds.size();
   }
 
-  /** Returns a live view of the proposals that have neither a receipt nor a refusal. */
-  public Set<Digest> getPendingIds() {
-    return Collections.unmodifiableSet(pendingIds);
-  }
-
   @Override
   public void close() {
     clientsByMemberId.values().forEach(CirraneClient::close);

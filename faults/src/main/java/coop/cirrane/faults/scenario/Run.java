@@ -3,9 +3,7 @@ package coop.cirrane.faults.scenario;
 import static com.google.common.base.Preconditions.checkState;
 
 import coop.cirrane.core.api.NodeDiagnostics;
-import coop.cirrane.core.api.Tally;
 import coop.cirrane.core.ballot.Choice;
-import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.receipt.VerifiedReceipt;
@@ -22,11 +20,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -49,9 +45,6 @@ final class Run implements AutoCloseable {
 
   /** The nodes that have a process, heaviest first. */
   final List<String> nodeIds;
-
-  /** The nodes that may have lost records of their signing journals. */
-  final Set<String> lostJournalIds = new HashSet<>();
 
   private final NodeProber prober;
   private final Map<String, Long> outageStartsNs = new HashMap<>();
@@ -122,7 +115,6 @@ final class Run implements AutoCloseable {
 
   /** Requires that the node is stopped or paused. */
   void addLostJournal(String nodeId) {
-    lostJournalIds.add(nodeId);
     history.append(new Event.LostJournal(nodeId, history.getTimeNs()));
   }
 
@@ -241,37 +233,6 @@ final class Run implements AutoCloseable {
                     nodeId ->
                         ballotTimesNs.getOrDefault(nodeId, 0L) > startNs
                             && probeNode(nodeId).filter(NodeProber::isReady).isPresent()));
-  }
-
-  /**
-   * Waits until each pending proposal is answered, or lacks only the ballots of nodes that have no
-   * process or lost their journals. A new epoch would hide any other missing ballot.
-   */
-  void awaitPendingProposals() throws InterruptedException, TimeoutException {
-    Set<Digest> pendingIds = recorder.getSubmitter().getPendingIds();
-    Set<Digest> awaitedIds = new HashSet<>(pendingIds);
-    waitUntil(
-        "the pending proposals have the ballots of all nodes that kept their journals",
-        () -> {
-          awaitedIds.removeIf(
-              proposalId -> !pendingIds.contains(proposalId) || hasExpectedBallots(proposalId));
-          return awaitedIds.isEmpty();
-        });
-  }
-
-  private boolean hasExpectedBallots(Digest proposalId) {
-    return recorder
-        .getClient()
-        .getTally(proposalId, TIMEOUT)
-        .thenApply(
-            tally ->
-                tally.votes().stream()
-                    .filter(vote -> vote.choice() == Choice.BLANK)
-                    .map(Tally.Vote::nodeId)
-                    .filter(nodeIds::contains)
-                    .allMatch(lostJournalIds::contains))
-        .exceptionally(_ -> false)
-        .join();
   }
 
   /** Passes a proposal that changes the snapshot, and waits for the next epoch. */

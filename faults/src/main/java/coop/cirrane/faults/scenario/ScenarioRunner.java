@@ -115,10 +115,6 @@ public record ScenarioRunner(
         run.awaitBallots(nodeIds);
         scenario.schedule.injectFaults(run);
         run.awaitBallots(run.nodeIds);
-        if (!run.lostJournalIds.isEmpty()) {
-          run.awaitPendingProposals();
-          recorder.reopenProposals();
-        }
       } catch (Exception e) {
         run.history.appendNote("failed: " + e);
         run.nodeIds.forEach(

@@ -11,6 +11,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.OffenseKind;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.faults.history.Answer;
@@ -437,19 +438,61 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void catchesAConflictOfANodeThatKeptItsJournal() {
-    fixture.appendEntry(
-        new Entry.Conflict(
-            "node-1",
-            1,
-            OffenseKind.CONFLICTING_BALLOTS,
-            Entry.Conflict.Cause.FENCE,
-            1,
-            OTHER_HASH),
-        null,
-        null);
+  void catchesALateBallotThatTheWeightOfAnUncountedOneReplaces() {
+    Proposal proposal = fixture.createProposal(TYPE, "late", "1");
+    fixture.advanceSecond();
+    fixture.advanceSecond();
+    fixture.decideProposal(proposal, Outcome.PASSED, "yyy-", 80);
+    fixture.events.add(
+        new Event.RecordedVoters(proposal.computeId(), List.of("node-0", "node-1", "node-3")));
+    assertBroken(Promise.THRESHOLDS_MET);
+  }
+
+  @ParameterizedTest(name = "key={0}")
+  @ValueSource(strings = {"constant", "delayed/varying/1"})
+  void excusesAConflictEntryOnlyAfterALostJournalAndAVaryingAnswer(String key) {
+    Proposal proposal = fixture.createProposal(TYPE, key, "1");
+    fixture.appendConflict("node-1", fixture.signRecordPair(1, fixture.nextProposalNumber));
+    fixture.advanceSecond();
+    fixture.advanceSecond();
+    fixture.decideProposal(proposal, Outcome.EXPIRED, "----", 0);
     assertBroken(Promise.CHOSEN_ONCE);
     fixture.events.add(new Event.LostJournal("node-1", null));
+    if (key.equals("constant")) {
+      assertBroken(Promise.CHOSEN_ONCE);
+    } else {
+      assertBroken();
+    }
+  }
+
+  @Test
+  void catchesAConflictEntryWithTheRecordsOfAnotherNode() {
+    fixture.appendConflict("node-3", fixture.signRecordPair(1, 0));
+    assertBroken(Promise.OFFENSES_PROVEN);
+  }
+
+  @ParameterizedTest(name = "isOpenedBeforeBoundary={0}")
+  @ValueSource(booleans = {false, true})
+  void acceptsAnOffenseEntryOfTheNextEpochOnlyOnAProposalOfTheOffensesEpoch(
+      boolean isOpenedBeforeBoundary) {
+    fixture.events.add(new Event.DoubleSign(0, "node-3", 0, OffenseKind.CONFLICTING_BALLOTS));
+    fixture.appendOffense(
+        "node-3",
+        fixture.signRecordPair(3, isOpenedBeforeBoundary ? 0 : fixture.nextProposalNumber - 1));
+    if (isOpenedBeforeBoundary) {
+      assertBroken();
+    } else {
+      assertBroken(Promise.OFFENSES_PROVEN);
+    }
+  }
+
+  @Test
+  void catchesAContradictionWithoutAnotherChoiceInTheBlocks() {
+    fixture.appendOffense(
+        "node-3",
+        new Evidence.OfContradiction(1, 3, 0, fixture.signRecordPair(3, 0).second().record()));
+    assertBroken(Promise.OFFENSES_PROVEN);
+    fixture.events.add(new Event.ChangedChoice("node-3", OTHER_HASH, 1, Choice.YES, Choice.NO));
     assertBroken();
   }
 

@@ -1,6 +1,7 @@
 package coop.cirrane.faults.checker;
 
 import com.google.common.collect.ImmutableList;
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
@@ -17,10 +18,14 @@ import coop.cirrane.core.epoch.NodeSet;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.epoch.SnapshotChange;
+import coop.cirrane.core.evidence.EpochRecord;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.merkle.MerkleTree;
 import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.core.range.Anchor;
+import coop.cirrane.core.range.RangeChoices;
+import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.crypto.NativeSignatureScheme;
@@ -33,6 +38,7 @@ import coop.cirrane.node.config.SigningKeys;
 import coop.cirrane.node.config.TlsKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,6 +56,9 @@ final class HistoryFixture {
   private final MemberInfo member = MemberKey.generate("member").toMemberInfo();
   private final Genesis genesis;
   private long timeNs;
+
+  /** Proposals get their numbers in the order of their decisions. */
+  long nextProposalNumber;
 
   HistoryFixture() {
     List<NodeInfo> nodes =
@@ -114,7 +123,24 @@ final class HistoryFixture {
     events.add(new Event.Submission(advanceTime(), id, proposal.type(), proposal.key()));
     Entry entry =
         appendEntry(
-            new Entry.Decision(id, outcome, "", Digest.ZERO, 0, Digest.ZERO, yesWeight, 0, 0, 0),
+            new Entry.Decision(
+                id,
+                outcome,
+                "",
+                Digest.ZERO,
+                0,
+                Digest.ZERO,
+                yesWeight,
+                0,
+                0,
+                0,
+                List.of(),
+                Optional.of(
+                    new Entry.Decision.Count(
+                        nextProposalNumber++,
+                        epochs.getLast().number(),
+                        timeNs / 1_000_000,
+                        List.of()))),
             proposal,
             null);
     Answer.Decided receipt =
@@ -168,10 +194,46 @@ final class HistoryFixture {
                                 .toEd25519Key()
                                 .sign(statement.toSignedBytes(epoch.id())))))
             .toList();
-    Evidence evidence = Evidence.create(epoch.number(), claims.getFirst(), claims.getLast());
+    appendOffense(
+        "node-" + accusedIndex,
+        Evidence.create(epoch.number(), claims.getFirst(), claims.getLast()));
+  }
+
+  /** Returns two records of {@code nodeIndex} with different choices on one proposal. */
+  Evidence.OfRecords signRecordPair(int nodeIndex, long proposalNumber) {
+    long epoch = epochs.getLast().number();
+    List<EpochRecord> records =
+        Stream.of(Choice.YES, Choice.NO)
+            .map(
+                choice ->
+                    RangeRecord.sign(
+                        genesis.ledgerId(),
+                        new Anchor(1, Digest.ZERO),
+                        RangeChoices.of(Map.of(proposalNumber, choice)),
+                        epochs.getLast().snapshot().getVoterNumber(nodeIndex),
+                        keys.get(nodeIndex).toEd25519Key()))
+            .map(record -> new EpochRecord(epoch, record))
+            .toList();
+    return new Evidence.OfRecords(
+        epoch, nodeIndex, proposalNumber, records.getFirst(), records.getLast(), Optional.empty());
+  }
+
+  void appendOffense(String nodeId, Evidence evidence) {
     appendEntry(
-        new Entry.Offense(
-            "node-" + accusedIndex, epoch.number(), evidence.kind(), evidence.computeHash()),
+        new Entry.Offense(nodeId, evidence.epoch(), evidence.kind(), evidence.computeHash()),
+        null,
+        evidence);
+  }
+
+  void appendConflict(String nodeId, Evidence evidence) {
+    appendEntry(
+        new Entry.Conflict(
+            nodeId,
+            evidence.epoch(),
+            evidence.kind(),
+            Entry.Conflict.Cause.FENCE,
+            1,
+            evidence.computeHash()),
         null,
         evidence);
   }
@@ -204,7 +266,7 @@ final class HistoryFixture {
         Digest.ZERO,
         nextSnapshotHash,
         Digest.ZERO,
-        Optional.of(new HeaderExtension(0, 0, Digest.ZERO, Digest.ZERO, true)));
+        Optional.of(new HeaderExtension(nextProposalNumber, 0, Digest.ZERO, Digest.ZERO, true)));
   }
 
   /** Signs with the first {@code signerCount} nodes. */
