@@ -9,7 +9,6 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.EpochView;
-import coop.cirrane.ledger.offense.VoteArchive;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -4,7 +4,6 @@ import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
-import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.ledger.table.StateReader;
 import coop.cirrane.ledger.table.StateSnapshot;
@@ -44,11 +43,9 @@ public interface LedgerStore extends StateReader {
 
   /**
    * Returns the blocks that recorded a ballot on the page of an opened proposal number, from an
-   * index. Throws {@link HistoryUnavailableException} if the store may lack one.
+   * index. Throws {@code HistoryUnavailableException} if the store may lack one.
    */
-  default PageHistory getPageHistory(long number) {
-    throw new HistoryUnavailableException("the store keeps no history");
-  }
+  PageHistory getPageHistory(long number);
 
   /** Returns the height of the first block of an epoch that has started. */
   default long getFirstHeight(long epochNumber) {

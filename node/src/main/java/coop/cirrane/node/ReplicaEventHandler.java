@@ -11,7 +11,7 @@ import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.UnsupportedRulesException;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.crypto.KnownKeyScheme;
-import coop.cirrane.ledger.offense.VoteArchive;
+import coop.cirrane.ledger.VoteArchive;
 import coop.cirrane.node.disk.DataDirectory;
 import coop.cirrane.node.disk.DurableFiles;
 import coop.cirrane.node.runtime.ForkReport;

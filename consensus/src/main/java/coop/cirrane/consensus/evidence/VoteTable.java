@@ -9,7 +9,7 @@ import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.crypto.BlsSignature;
-import coop.cirrane.ledger.offense.VoteArchive;
+import coop.cirrane.ledger.VoteArchive;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;

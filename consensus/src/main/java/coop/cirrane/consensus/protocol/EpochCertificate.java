@@ -7,7 +7,7 @@ import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.ledger.Ledger;
-import coop.cirrane.ledger.offense.VoteArchive;
+import coop.cirrane.ledger.VoteArchive;
 import java.util.Optional;
 
 /** A certificate with the epoch whose nodes signed it. */

@@ -13,6 +13,8 @@ import coop.cirrane.ledger.CheckpointBase;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.MemoryLimits;
+import coop.cirrane.ledger.PageHistory;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.ledger.table.StateReader;
 import coop.cirrane.ledger.table.StateSnapshot;
@@ -83,6 +85,11 @@ final class ScratchLedgerStore implements LedgerStore, Closeable {
         () -> database.flush(false), FLUSH_INTERVAL_MS, FLUSH_INTERVAL_MS, TimeUnit.MILLISECONDS);
     state = database.getReader(Table.STATE);
     spilledBlocks = database.getReader(Table.INDEX);
+  }
+
+  @Override
+  public PageHistory getPageHistory(long number) {
+    throw new HistoryUnavailableException("the store keeps no history");
   }
 
   @Override

@@ -6,7 +6,7 @@ import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.crypto.BlsSignature;
-import coop.cirrane.ledger.offense.VoteArchive;
+import coop.cirrane.ledger.VoteArchive;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

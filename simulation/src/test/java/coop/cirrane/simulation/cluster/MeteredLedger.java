@@ -14,11 +14,11 @@ import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.ledger.PageHistory;
+import coop.cirrane.ledger.VoteArchive;
 import coop.cirrane.ledger.archive.DamagedBlockException;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.engine.BlockOutcome;
 import coop.cirrane.ledger.offense.RecordComparator;
-import coop.cirrane.ledger.offense.VoteArchive;
 import java.util.List;
 import java.util.Optional;
 

@@ -1,10 +1,9 @@
-package coop.cirrane.ledger.offense;
+package coop.cirrane.ledger;
 
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.EpochView;
-import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.table.StateChange;
 import java.util.List;
 import java.util.Optional;
