@@ -21,7 +21,7 @@ import coop.cirrane.ledger.BlockBuilder;
 import coop.cirrane.ledger.InMemoryLedgerStore;
 import coop.cirrane.ledger.TestChain;
 import coop.cirrane.ledger.TestNetwork;
-import coop.cirrane.ledger.offense.VoteArchive;
+import coop.cirrane.ledger.VoteArchive;
 import coop.cirrane.node.runtime.ForkReport;
 import java.io.IOException;
 import java.nio.file.Files;

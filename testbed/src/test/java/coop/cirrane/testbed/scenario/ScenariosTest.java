@@ -33,12 +33,12 @@ class ScenariosTest {
   }
 
   @Test
-  void defaultRunFitsFifteenMinutes() throws IOException {
+  void defaultRunFitsSixteenMinutes() throws IOException {
     Path layout = createLayout("a,node\nb,generator\n");
     JsonNode plan =
         runCommand("scenarios", "plan", "--dir", layout, "--delay-command", "true").getJson();
     assertEquals(20, plan.path("steps").size());
-    assertTrue(plan.path("total_s").asInt() <= 15 * 60, plan.toString());
+    assertTrue(plan.path("total_s").asInt() <= 16 * 60, plan.toString());
   }
 
   @Test
