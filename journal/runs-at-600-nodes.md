@@ -64,3 +64,53 @@ Delayed answers were not run with `f80079ff` after these corrections, so its col
 | An epoch change: a gap of 1.06 s | It was 0.9 s on cluster D. The boundary itself costs about 40 ms of CPU time. |
 | The limit of 704 proposals | It was read from one trace, and caps delayed answers at about 4,700/s on 600 nodes. A bound that follows the decision rate should replace it. |
 | Code size | `consensus` grew from 16,800 to 19,000 lines, 1,200 of them for streaming. |
+
+## All figures of `ffd45845`
+
+The required values are those of that time.
+
+Each row is one step of 20 to 50 s from one run of [`cirrane scenarios`](../docs/internals/scenarios.md). Cells are the p50 and the p99 of the
+worst threshold, in milliseconds. Bold figures miss their requirement. No proposal had a wrong outcome. Both tables were measured
+at commit `ffd45845`. The later fixes are not measured at 600 nodes.
+
+| Scenario | `ffd45845` | Required p99 | 0.1.0, on the same machines |
+| --- | --- | --- | --- |
+| Unanimous votes | 328 / 421 | 480 | 412 / 508 |
+| Independent votes | 346 / 511 | 650 | 573 / 786 |
+| Blocs | 368 / 527 | 650 | |
+| The first load on new nodes | 340 / 488 | 1,000 | p99 841 |
+| Delayed answers and 100,000 open proposals, from the deciding answer | 423 / 658 | 900 | |
+| 7 proposals/s | 200 / 283 | 300 | |
+| The three heaviest nodes get 40% of a core | 358 / 461 | 800 | |
+| The heaviest node's machine has 500 ms of delay | 368 / 477 | 800 | |
+| The leader is killed every 10 s | 340 / 514 | 800 | |
+| Each second, 1% of the nodes stops | 334 / 433 | 800 | |
+| One member adds 12,000/s: the others | 357 / 465 | 800 | |
+| The three heaviest pause for 30 s: independent votes | 468 / **2,226** | 1,000 | |
+| The same: delayed answers, with 77 of 150,000 proposals refused or past their deadline | 459 / **6,925** | 1,000 | |
+
+| Measure | `ffd45845` | Required |
+| --- | --- | --- |
+| Recovery after that pause: independent votes; delayed answers | 7.1 s; **32 s** to the last receipt | 8 s |
+| From a deadline to its `expired` receipt, p99 | 262 ms | 1 s |
+| Longest time without a receipt in the step that changes a weight | **1.06 s** | 1 s |
+| Decisions per second at 9,000 delayed proposals/s, of which 41% were refused | 3,358 | 3,000 |
+| Time after that overload until the p99 from the deciding answer is under 900 ms | 0 s | 5 s |
+| Resident memory of any node: prompt votes; delayed answers; after a pause under them | 722; 762; **963 MB** | 768 |
+| Any node's sending rate in any second without faults: prompt votes; delayed answers | 131; 228 Mbit/s | 300 |
+| CPU of the median node: unanimous; independent; delayed | 0.37; 0.43; 0.57 core | |
+
+Counted from the submission, the p99 under delayed answers is 5.7 s, since answers take up to 5 s. In the first 4 s after the overload it
+was 18 to 30 s, because clients retry refused proposals, and 9 of that step's 60,000 stayed refused.
+
+Clusters differ. On a second one, `8c42b1e2` with 70 ms blocks had a p99 of 454 ms under unanimous votes, 564 under independent
+ones and 498 for the first load. On a third, `40c20454` had 750 under delayed answers and 603 for the first load.
+
+### Bottleneck
+
+A decision passes two blocks. Under unanimous votes it takes 93 ms to the first, 140 ms to the second and 84 ms to the commit. Blocks come
+every 75 ms, because a shorter interval leaves a leader no idle time. After a pause under delayed answers, the returning nodes and the
+receipts of the waiting proposals saturate their cores.
+
+Five nodes on one core each sustain 7,000 decisions/s under delayed answers, with a p99 of 400 ms from the deciding answer
+and 139 us of CPU time per proposal (one run of `ffd45845` on a lightly loaded machine, with a loopback webhook without TLS).
