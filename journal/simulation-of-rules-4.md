@@ -19,10 +19,11 @@ It models an old process as a node that is down, since the peer protocols differ
 | A node that had sent one invalid signature could never consent. Peers ignore it until the epoch ends, which needs its consent, and a restart finds the signature again in the log. | 3 of about 100 random upgrades | A consent passes that filter, at two verifications per sender and second. `UpgradeTest.aNodeThatIsIgnoredForAnInvalidSignatureCanStillConsent` |
 | A version 1 ledger that had nullified a few windows never upgraded, with all consents. After a stall only an empty block may follow, and version 1 gets none. | Seed 101772, 1 of about 200 random upgrades | The upgrade is exempt from that rule. `UpgradeTest.upgradesAfterManyWindowsWithoutABlock` |
 | A node from which a faulty leader withheld its blocks kept asking its two faulty neighbors, entered the next epoch 390 ms late, and lost its window as that epoch's first leader | Seed 300223, 1 of about 5,000 | For 2 s, a peer that let a request for a certified block time out is asked only as a last resort. `ReplayTest.aNodeDoesNotKeepAskingNeighborsThatWithholdBlocks`, where 11 of 20 requests went to them before. Its effect on real nodes was not measured. |
+| An offender hid a double vote: it first sent an invalid record with the signature of its second ballot, and the holder dropped the valid record as a copy | Seed 500308, 1 of about 17,000 | The holder compares whole records. `HeldRecordTest.anInvalidRecordWithTheSameSignatureHidesNoOffense` |
 | Nodes behind slow links no longer measured their round trips early, because only the old sender reported missed windows | `SlowLinkTest`: 6 of 10 nodes | The caster reports them |
 | A mutated epoch number in a message of records stopped its receiver | `MUTATED_MESSAGES` | A check in the holder of records |
 
-The three new tests failed before their fixes. The first guess at the first finding was a fault of the scenario, and restarting the honest nodes hid it in most seeds.
+The four new tests failed before their fixes. The first guess at the first finding was a fault of the scenario, and restarting the honest nodes hid it in most seeds.
 
 Faulty nodes with over a fifth of the weight can withhold the upgrade by design. In such a run their operators consent after the faults.
 

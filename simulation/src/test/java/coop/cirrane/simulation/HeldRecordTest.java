@@ -328,6 +328,22 @@ class HeldRecordTest extends OffenseTest {
   }
 
   @Test
+  void anInvalidRecordWithTheSameSignatureHidesNoOffense() {
+    Digest openingHash = passProposal(LIFETIME);
+    recordBallots(signRecord(0, openingHash, "y"));
+    SubmittedRecord conflicting = signRecord(0, openingHash, "n");
+    RangeRecord invalid =
+        new RangeRecord(
+            conflicting.record().anchor(),
+            signRecord(0, openingHash, "a").record().choices(),
+            conflicting.record().attestation());
+    SimulatedNode holder = getHolder(0);
+    send(holder, createMessage(new SubmittedRecord(invalid, conflicting.blsSignature())));
+    send(holder, createMessage(conflicting));
+    assertProved();
+  }
+
+  @Test
   void aRepeatedChoiceAndAChoiceUnderAnotherAnchorAccuseNobody() {
     Digest openingHash = passProposal(SHORT_LIFETIME);
     SubmittedRecord counted = signRecord(0, openingHash, "y");

@@ -9,7 +9,6 @@ import com.google.common.collect.SetMultimap;
 import coop.cirrane.consensus.collect.PeerByteQuota;
 import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.range.RangeRecord;
-import coop.cirrane.core.range.VoterAttestation;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Comparator;
@@ -41,9 +40,9 @@ final class HeldRecords {
       Comparator.<HeldRecord>comparingLong(held -> held.dueMs)
           .thenComparingLong(held -> held.sequence);
 
-  /** One voter's records from one sender, by signature. Its quota bounds their collisions. */
+  /** One voter's records from one sender. Its quota bounds their hash collisions. */
   private static final class Route {
-    final Map<VoterAttestation, HeldRecord> records = new LinkedHashMap<>();
+    final Map<RangeRecord, HeldRecord> records = new LinkedHashMap<>();
 
     /** Omits the finished records. */
     int byteCount;
@@ -134,10 +133,10 @@ final class HeldRecords {
     return routesByVoter.getOrDefault(held.voterNumber, Map.of()).get(held.senderId);
   }
 
-  /** An honest sender delivers no two records with one signature. */
+  /** Compares whole records, since an unverified one may carry the signature of a valid one. */
   boolean containsCopy(HeldRecord added) {
     Route route = findRoute(added);
-    return route != null && route.records.containsKey(added.record.attestation());
+    return route != null && route.records.containsKey(added.record);
   }
 
   /** Returns the unfinished records with the signer and sender of {@code added}, oldest first. */
@@ -169,7 +168,7 @@ final class HeldRecords {
         routesByVoter
             .computeIfAbsent(added.voterNumber, _ -> new LinkedHashMap<>())
             .computeIfAbsent(added.senderId, _ -> new Route());
-    route.records.put(added.record.attestation(), added);
+    route.records.put(added.record, added);
     route.byteCount += addedByteCount;
     byteCount += addedByteCount;
     added.messageHash = hashMessage(added.record);
@@ -213,7 +212,7 @@ final class HeldRecords {
   void releaseRecord(HeldRecord held) {
     held.isReleased = true;
     Route route = findRoute(held);
-    if (route == null || !route.records.remove(held.record.attestation(), held)) {
+    if (route == null || !route.records.remove(held.record, held)) {
       return;
     }
     if (held.isFinished) {
