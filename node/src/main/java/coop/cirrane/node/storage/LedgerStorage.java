@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.rocksdb.RocksDBException;
@@ -131,6 +132,32 @@ public final class LedgerStorage implements Closeable {
   }
 
   static LedgerStorage open(
+      Path dataDirectory,
+      Genesis genesis,
+      Consumer<StorageException> onFailure,
+      int maxSegmentByteCount,
+      Function<LedgerStore, StateMachine> createLedger)
+      throws IOException {
+    AtomicBoolean isStopping = new AtomicBoolean();
+    try {
+      return openOnce(
+          dataDirectory,
+          genesis,
+          onFailure.andThen(_ -> isStopping.set(true)),
+          maxSegmentByteCount,
+          createLedger);
+    } catch (StorageException e) {
+      if (isStopping.get()
+          || !Files.exists(dataDirectory.resolve(INDEX_DIRECTORY).resolve(CORRUPTION_MARKER))) {
+        throw e;
+      }
+      // The state needs a damaged block. Nothing runs yet, so the rebuild needs no restart.
+      LOG.warn("Opening the ledger again: {}", e.getMessage());
+      return openOnce(dataDirectory, genesis, onFailure, maxSegmentByteCount, createLedger);
+    }
+  }
+
+  private static LedgerStorage openOnce(
       Path dataDirectory,
       Genesis genesis,
       Consumer<StorageException> onFailure,

@@ -183,7 +183,7 @@ class LedgerRecoveryTest {
   }
 
   @Test
-  void stopsWhenTheStateNeedsADamagedBlockAndRefetchesItAfterARestart() throws IOException {
+  void opensBeforeADamagedBlockThatTheStateNeedsAndRefetchesIt() throws IOException {
     Digest batch =
         sample
             .chain()
@@ -196,16 +196,9 @@ class LedgerRecoveryTest {
     }
     TestFiles.flipBit(TestFiles.listSegments(directory).getLast(), 100);
     sample.chain().approveBatch(batch);
-    String message =
-        assertThrows(
-                StorageException.class,
-                () -> {
-                  try (LedgerStorage storage = sample.openStorage(directory)) {
-                    sample.copyTo(storage.getLedger(), sample.getHeight());
-                  }
-                })
-            .getMessage();
-    assertTrue(message.contains("block " + openingHeight), message);
+    try (LedgerStorage storage = sample.openStorage(directory)) {
+      assertEquals(openingHeight - 1, storage.getLedger().getFinalizedState().height());
+    }
     try (LedgerStorage storage = sample.openFilledStorage(directory)) {
       sample.assertComplete(storage);
     }

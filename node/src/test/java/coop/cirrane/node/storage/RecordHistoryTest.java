@@ -19,6 +19,7 @@ import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.checkpoint.HistoryBackfill;
 import coop.cirrane.ledger.engine.EngineChain;
+import coop.cirrane.node.disk.StorageException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -183,6 +185,42 @@ class RecordHistoryTest {
               () -> archive.readRecordedChoices(0),
               () -> archive.getProofs().createReceipt(0, head, 0, true));
       reads.forEach(read -> assertThrows(HistoryUnavailableException.class, read));
+    }
+  }
+
+  @Test
+  void opensBeforeADamagedBlockThatHoldsTheBallotsOfAHotPage() throws IOException {
+    RandomLedger ledger = createLedger(false, 30);
+    long damagedHeight = ledger.getHeight() + 1;
+    try (LedgerStorage storage = ledger.openFilledStorage(directory)) {
+      storage.getStore().sealSegments();
+      ledger.getChain().commitEmptyBlock();
+      ledger.getChain().commitEmptyBlock();
+      ledger.copyBlocks(storage.getLedger(), ledger.getHeight());
+    }
+    TestFiles.flipBit(TestFiles.listSegments(directory).getLast(), 40);
+    try (LedgerStorage storage = ledger.openStorage(directory)) {
+      assertEquals(damagedHeight - 1, storage.getLedger().getFinalizedState().height());
+      ledger.copyBlocks(storage.getLedger(), ledger.getHeight());
+      ledger.assertComplete(storage);
+    }
+  }
+
+  @Test
+  void stopsIfTheRunningStateNeedsADamagedBlockAndRefetchesItAfterARestart() throws IOException {
+    RandomLedger ledger = createLedger(false, 30);
+    ledger.openFilledStorage(directory).close();
+    // Block 1 holds only fences, so a start does not read it.
+    TestFiles.flipBit(TestFiles.listSegments(directory).getFirst(), 40);
+    try (LedgerStorage storage = ledger.openStorage(directory)) {
+      String message =
+          assertThrows(StorageException.class, () -> storage.getStore().findBlock(1)).getMessage();
+      assertTrue(message.startsWith("block 1 "), message);
+      assertThrows(StorageException.class, storage::sync);
+    }
+    try (LedgerStorage storage = ledger.openFilledStorage(directory)) {
+      assertTrue(storage.getStore().findBlock(1).isPresent());
+      ledger.assertComplete(storage);
     }
   }
 

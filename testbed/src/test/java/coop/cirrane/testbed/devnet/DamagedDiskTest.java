@@ -12,7 +12,6 @@ import coop.cirrane.cli.CommandResult;
 import coop.cirrane.cli.weights.WeightTable;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.codec.ByteReader;
-import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.receipt.Receipt;
@@ -27,6 +26,7 @@ import coop.cirrane.node.storage.TestFiles;
 import coop.cirrane.node.storage.segment.SegmentContents;
 import coop.cirrane.node.storage.segment.SegmentLog;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -36,6 +36,8 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Four real nodes in one process, with damaged blocks. */
 class DamagedDiskTest {
@@ -96,10 +98,10 @@ class DamagedDiskTest {
     return (Entry.Decision) Json.readFile(receiptFile, Receipt.class).entry().content();
   }
 
-  /** Damages the first block that holds {@code digest}. */
-  private static void damageBlock(NodeConfig config, Digest digest) throws IOException {
+  /** Damages the first block that holds {@code bytes}. */
+  private static void damageBlock(NodeConfig config, byte[] bytes) throws IOException {
     Path segment = TestFiles.listSegments(config.dataDirectory()).getFirst();
-    TestFiles.flipBit(segment, Bytes.indexOf(Files.readAllBytes(segment), digest.toBytes()));
+    TestFiles.flipBit(segment, Bytes.indexOf(Files.readAllBytes(segment), bytes));
   }
 
   /**
@@ -155,7 +157,7 @@ class DamagedDiskTest {
     nodes.clear();
     pruneBlockLogs(configs);
     for (NodeConfig config : configs) {
-      damageBlock(config, nodes.size() < 2 ? first.proposalId() : last.proposalId());
+      damageBlock(config, (nodes.size() < 2 ? first : last).proposalId().toBytes());
       LedgerStorage.deleteDirectory(config.dataDirectory().resolve(LedgerStorage.INDEX_DIRECTORY));
       nodes.add(CirraneNode.start(config));
     }
@@ -211,8 +213,10 @@ class DamagedDiskTest {
     }
   }
 
-  @Test
-  void nodeServesTheReceiptFromPeersAndRepairsItself() throws IOException {
+  /** A start reads the block with the recent ballots, but not the opening block. */
+  @ParameterizedTest(name = "isOpeningDamaged={0}")
+  @ValueSource(booleans = {false, true})
+  void nodeServesTheReceiptFromPeersAndRepairsItself(boolean isOpeningDamaged) throws IOException {
     Devnet devnet = startNetwork();
     List<DevnetNode> descriptions = devnet.readNodes();
     DevnetNode damaged = descriptions.getFirst();
@@ -221,7 +225,11 @@ class DamagedDiskTest {
 
     NodeConfig config = nodes.getFirst().getConfig();
     nodes.getFirst().close();
-    damageBlock(config, decision.ballotsHash());
+    damageBlock(
+        config,
+        isOpeningDamaged
+            ? "reserve".getBytes(StandardCharsets.UTF_8)
+            : decision.ballotsHash().toBytes());
     assertExitCode(1, "audit", "--data-dir", config.dataDirectory(), "--genesis", genesis);
     nodes.set(0, CirraneNode.start(config));
 
