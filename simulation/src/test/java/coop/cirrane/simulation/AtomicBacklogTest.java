@@ -185,24 +185,36 @@ class AtomicBacklogTest extends ClusterTest {
 
   @Test
   void aTimelyBallotDoesNotWaitForOverdueOnes() {
+    long controlMs = measureCommitDelayMs(0);
+    long delayMs = measureCommitDelayMs(1_500);
+    assertTrue(
+        delayMs < controlMs + 400, delayMs + " ms, and " + controlMs + " ms without a backlog");
+  }
+
+  /** A block has the timestamp of its first input, so only the commit shows the whole delay. */
+  private long measureCommitDelayMs(int overdueCount) {
+    choice = Choice.BLANK;
     startCluster();
     long deadlineMs = cluster.getWallTimeMs() + 120_000;
     SignedProposal timely =
         client.submit(client.createProposal(1, createChanges(2), "", Duration.ofSeconds(125)));
     List<KeyChange> changes = createChanges(2_048);
-    for (int index = 0; index < 1_500; index++) {
+    for (int index = 0; index < overdueCount; index++) {
       cluster.advanceTime(Duration.ofMillis(index % 4 == 0 ? 200 : 0));
       Duration lifetime = Duration.ofMillis(deadlineMs - cluster.getWallTimeMs());
       client.submit(client.createProposal(0, changes, "r" + index, lifetime));
     }
 
-    voteBeforeDeadline(deadlineMs + MARGIN_MS - 200, 1_501);
+    voteBeforeDeadline(deadlineMs + MARGIN_MS - 200, overdueCount + 1);
 
+    long castMs = cluster.getWallTimeMs();
+    assertOutcome(Outcome.PASSED, timely);
+    long commitDelayMs = cluster.getWallTimeMs() - castMs;
     client.waitUntilSettled(TIMEOUT);
-    assertEquals(Outcome.PASSED, getDecision(timely).outcome());
     // Its ballots were cast 200 ms before the others' deadline.
     long delayMs = getDecision(timely).count().orElseThrow().countedMs() - (deadlineMs - 200);
     assertTrue(delayMs < 500, "counted after " + delayMs + " ms");
+    return commitDelayMs;
   }
 
   @Test

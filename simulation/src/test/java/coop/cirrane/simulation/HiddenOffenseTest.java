@@ -135,6 +135,12 @@ class HiddenOffenseTest extends OffenseTest {
     assertProved(OffenseKind.CONFLICTING_BALLOTS);
   }
 
+  static void padBeforeConflictingBallots() {
+    var test = new HiddenOffenseTest();
+    test.startCluster();
+    test.paddingDoesNotHideConflictingBallots(true, true, false);
+  }
+
   @Test
   void paddingDoesNotHideABallotThatTheChainLaterContradicts() {
     SimulatedNode holder = getFollowers().getFirst();

@@ -8,8 +8,11 @@ import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.simulation.cluster.Messages;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +53,23 @@ class LargeDecisionsTest extends ClusterTest {
     assertEquals(initialReadByteCount, countReadBytes());
   }
 
+  private void voteAndWaitForExpiries() {
+    Set<Long> sentNumbers = new HashSet<>();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, _, message) -> {
+              Messages.listRecords(message)
+                  .forEach(record -> sentNumbers.addAll(record.choices().toMap().keySet()));
+              return true;
+            });
+    getFollowers().getFirst().castChoices(client.getProposals(), Choice.YES);
+    client.getProposals().forEach(proposal -> assertOutcome(Outcome.EXPIRED, proposal));
+    advanceSeconds(2);
+    assertEquals(PROPOSAL_COUNT, sentNumbers.size());
+    assertNoProposalIsRead();
+  }
+
   @Test
   void largeWithdrawalsReadNoProposalAndNeedNoResend() {
     openBacklog();
@@ -76,10 +96,7 @@ class LargeDecisionsTest extends ClusterTest {
     cluster.advanceTime(Duration.ofMillis(deadlineMs - marginMs - cluster.getWallTimeMs()));
     cluster.getNodes().forEach(node -> node.setSignerDelayMs(110));
 
-    getFollowers().getFirst().castChoices(client.getProposals(), Choice.YES);
-
-    client.getProposals().forEach(proposal -> assertOutcome(Outcome.EXPIRED, proposal));
-    assertNoProposalIsRead();
+    voteAndWaitForExpiries();
   }
 
   @Test
@@ -89,9 +106,6 @@ class LargeDecisionsTest extends ClusterTest {
     cluster.getNodes().forEach(node -> node.setSignerDelayMs(110));
 
     getFollowers().getFirst().setSignerDelayMs(1_300);
-    getFollowers().getFirst().castChoices(client.getProposals(), Choice.YES);
-
-    client.getProposals().forEach(proposal -> assertOutcome(Outcome.EXPIRED, proposal));
-    assertNoProposalIsRead();
+    voteAndWaitForExpiries();
   }
 }

@@ -186,6 +186,15 @@ public class PlantedFaultTest {
   }
 
   @Test
+  void aFullQuotaThatRefusesNewRecordsIsCaught() {
+    patch("consensus.evidence.RecordHolder", "replaceRecords", replaceBody(CodeBuilder::return_));
+    assertScenarioViolates(
+        "expected: <[CONFLICTING_BALLOTS]> but was: <[]>",
+        HiddenOffenseTest.class,
+        "padBeforeConflictingBallots");
+  }
+
+  @Test
   void losingSignaturesInACrashIsCaught() {
     patch("consensus.evidence.OffenseDetector", "restoreEntry", replaceBody(CodeBuilder::return_));
     String violation =
@@ -216,6 +225,12 @@ public class PlantedFaultTest {
     patch("ledger.engine.EvidenceLog", "addContradiction", replaceBody(CodeBuilder::return_));
     patch("ledger.engine.EvidenceLog", "isNewContradiction", returnConstant(false));
     patch("consensus.evidence.RecordHolder", "addRecord", replaceBody(CodeBuilder::return_));
+    assertCaught("UNPROVED_CONFLICT", BehaviorKind.COVERT_CONFLICTING_BALLOTS);
+  }
+
+  @Test
+  void enteringAnOffenderInOnlyOneEpochIsCaught() {
+    patch("ledger.table.StateKeys", "forOffense", prependCode(code -> code.lconst_0().lstore(1)));
     assertCaught("UNPROVED_CONFLICT", BehaviorKind.COVERT_CONFLICTING_BALLOTS);
   }
 

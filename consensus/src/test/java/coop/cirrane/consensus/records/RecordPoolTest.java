@@ -92,6 +92,24 @@ class RecordPoolTest {
   }
 
   @Test
+  void anEscalatedRecordIsRecordedAlthoughItsSignersLimitIsFull() {
+    long number = fixture.openProposal();
+    long futureHeight = fixture.chain.getState().height() + 1;
+    RangeChoices choices = EngineChain.parseChoices(number, "n");
+    for (int index = 0; index < 1_000; index++) {
+      Anchor anchor = new Anchor(futureHeight, new Digest(index, 0, 0, 1));
+      fixture.send(5, new SubmittedRecord(fixture.chain.signRecord(anchor, choices, 5)));
+    }
+    int heldCount = fixture.pool.table.getRecords().size();
+    SubmittedRecord escalated = fixture.signSingle(number, "y", 5);
+    fixture.send(5, escalated);
+    assertEquals(heldCount, fixture.pool.table.getRecords().size(), "the limit must be full");
+
+    fixture.pool.addEscalatedRecord(2, escalated);
+    assertEquals(List.of(escalated.record()), fixture.commitBlock());
+  }
+
+  @Test
   void aRecordWaitsForItsAnchorAndIsDroppedIfThatIsAbandoned() {
     BlockExecutor executor = fixture.chain.startBlock();
     assertEquals(Optional.empty(), executor.addProposal(fixture.chain.createPlainProposal(60_000)));

@@ -213,12 +213,7 @@ public final class Invariants {
   public void checkConflictsAreProved() {
     for (OffenseObserver.Offense conflict : tally.conflicts) {
       Violation.check(
-          // A number on which the choices differ gets one entry, in whichever epoch.
-          offenses.stream()
-              .anyMatch(
-                  offense ->
-                      offense.nodeId().equals(conflict.nodeId())
-                          && offense.kind() == conflict.kind()),
+          offenses.stream().anyMatch(conflict::isProvedBy),
           Kind.UNPROVED_CONFLICT,
           "the chain holds both claims of %s, but no entry",
           conflict);

@@ -17,6 +17,7 @@ import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.OffenseKind;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.range.RangeRecord;
@@ -80,6 +81,9 @@ final class PageInvariant {
 
   /** The numbers whose outcome may be due, because of a new ballot or a boundary. */
   private final BitSet changedNumbers = new BitSet();
+
+  /** The highest differing number of each offense entry. A repeat of it needs no further entry. */
+  private final SetMultimap<String, Long> enteredNumbersByNode = HashMultimap.create();
 
   private final Set<Digest> finalHashes = new HashSet<>();
 
@@ -186,6 +190,7 @@ final class PageInvariant {
       }
     }
     rates.startBlock(timestampMs);
+    addEnteredNumbers(outcome);
     long ballotCount = 0;
     for (BodyPart part : block.getParts()) {
       for (Encodable input : part.inputs()) {
@@ -229,6 +234,28 @@ final class PageInvariant {
     }
   }
 
+  private void addEnteredNumbers(BlockOutcome outcome) {
+    for (Evidence evidence : outcome.evidence()) {
+      long number =
+          switch (evidence) {
+            case Evidence.OfContradiction contradiction -> contradiction.proposalNumber();
+            case Evidence.OfRecords pair ->
+                pair.first()
+                    .record()
+                    .choices()
+                    .findLastConflict(pair.second().record().choices())
+                    .orElseThrow();
+            default -> -1;
+          };
+      for (Entry entry : outcome.entries()) {
+        if (entry.content() instanceof Entry.Offense offense
+            && offense.evidenceHash().equals(evidence.computeHash())) {
+          enteredNumbersByNode.put(offense.nodeId(), number);
+        }
+      }
+    }
+  }
+
   private void checkUndecided(Epoch epoch, Column column, long timestampMs) {
     if (tally.findDecision(column.signed.id()).isEmpty() && timestampMs <= column.getDeadlineMs()) {
       Choice[] counted = column.listChoices(epoch.snapshot());
@@ -253,7 +280,7 @@ final class PageInvariant {
     Snapshot snapshot = epoch.snapshot();
     int ballotCount = 0;
     boolean isLate = true;
-    boolean isContradiction = false;
+    Map<String, Long> lastConflictsByNode = new TreeMap<>();
     for (Map.Entry<Long, Choice> ballot : record.choices().toMap().entrySet()) {
       Column column = columns.get(ballot.getKey().intValue());
       if (!column.takesBallots || column.getDeadlineMs() < outcome.block().header().timestampMs()) {
@@ -270,15 +297,23 @@ final class PageInvariant {
           ballotCount++;
           isLate &= tally.findDecision(column.signed.id()).isPresent();
         } else if (earlier != ballot.getValue()) {
-          isContradiction = true;
-          tally.conflicts.add(
-              new OffenseObserver.Offense(nodeId, epoch.number(), OffenseKind.CONFLICTING_BALLOTS));
+          lastConflictsByNode.merge(nodeId, ballot.getKey(), Math::max);
         }
       }
     }
+    lastConflictsByNode.forEach(
+        (nodeId, number) -> {
+          if (!enteredNumbersByNode.containsEntry(nodeId, number)) {
+            tally.conflicts.add(
+                new OffenseObserver.Offense(
+                    nodeId, epoch.number(), OffenseKind.CONFLICTING_BALLOTS));
+          }
+        });
     Violation.check(
         ballotCount > 0 || !outcome.evidence().isEmpty(),
-        isContradiction ? Violation.Kind.UNPROVED_CONFLICT : Violation.Kind.WRONG_OUTCOME,
+        lastConflictsByNode.isEmpty()
+            ? Violation.Kind.WRONG_OUTCOME
+            : Violation.Kind.UNPROVED_CONFLICT,
         "%s adds neither a ballot nor an entry",
         record);
     if (ballotCount > 0 && record.attestation() instanceof VoterAttestation.Single single) {
