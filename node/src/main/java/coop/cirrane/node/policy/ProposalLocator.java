@@ -28,8 +28,10 @@ record ProposalLocator(String nodeId, ReplicaAccess replica) {
    * @param number absent if an earlier rules version decided it, which takes no late ballot
    * @param nodeIndex this node's in the snapshot that counted the ballots, or -1. A previous holder
    *     of its ID is another voter.
+   * @param isKeyChanged whether this node's signing keys differ from those in that snapshot. The
+   *     page then lacks the ballot that the tally and the receipt show.
    */
-  record Outcome(long ledgerIndex, OptionalLong number, int nodeIndex) {}
+  record Outcome(long ledgerIndex, OptionalLong number, int nodeIndex, boolean isKeyChanged) {}
 
   /** Requires the replica thread. */
   Optional<Location> findOpenProposal(Digest proposalId) {
@@ -67,23 +69,26 @@ record ProposalLocator(String nodeId, ReplicaAccess replica) {
     Entry.Decision.Count count = ((Entry.Decision) entry.content()).count().orElse(null);
     if (count == null) {
       int nodeIndex = getSnapshot(entry.epoch()).indexOf(nodeId);
-      return Optional.of(new Outcome(entry.index(), OptionalLong.empty(), nodeIndex));
+      return Optional.of(new Outcome(entry.index(), OptionalLong.empty(), nodeIndex, false));
     }
     Snapshot current = replica.getEpoch().snapshot();
     int currentIndex = current.indexOf(nodeId);
+    Snapshot counted = getSnapshot(count.weightEpoch());
     int nodeIndex =
-        currentIndex < 0
-            ? -1
-            : getSnapshot(count.weightEpoch()).indexOfVoter(current.getVoterNumber(currentIndex));
+        currentIndex < 0 ? -1 : counted.indexOfVoter(current.getVoterNumber(currentIndex));
+    boolean isKeyChanged =
+        nodeIndex >= 0
+            && !counted.getNode(nodeIndex).hasSigningKeysOf(current.getNode(currentIndex));
     return Optional.of(
-        new Outcome(entry.index(), OptionalLong.of(count.proposalNumber()), nodeIndex));
+        new Outcome(
+            entry.index(), OptionalLong.of(count.proposalNumber()), nodeIndex, isKeyChanged));
   }
 
   private Snapshot getSnapshot(long epochNumber) {
     return replica.archive().findEpoch(epochNumber).orElseThrow().snapshot();
   }
 
-  /** Reads this node's ballot from the history, for a proposal without a page. Thread-safe. */
+  /** Reads this node's ballot from the history. Thread-safe. */
   Choice readArchivedChoice(Outcome outcome) {
     try {
       return outcome.nodeIndex < 0

@@ -104,9 +104,11 @@ final class VoteTargets {
       refusal = choice == Choice.YES ? checkYes(location.get()) : Optional.empty();
     }
     Choice recordedChoice =
-        location
-            .map(Location::recordedChoice)
-            .or(() -> outcome.map(locator::readArchivedChoice))
+        outcome
+            .filter(each -> location.isEmpty() || each.isKeyChanged())
+            .map(locator::readArchivedChoice)
+            .filter(archived -> archived != Choice.BLANK)
+            .or(() -> location.map(Location::recordedChoice))
             .orElse(Choice.BLANK);
     return new Target(id, location, outcome.isPresent(), refusal, recordedChoice);
   }

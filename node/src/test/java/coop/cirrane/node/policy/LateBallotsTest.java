@@ -249,6 +249,28 @@ class LateBallotsTest {
     assertEquals(List.of(Choice.BLANK, Choice.NO, Choice.NO), listBallots(proposals));
   }
 
+  @Test
+  void aKeyChangeAllowsNoSecondVoteOnADecidedProposal() throws IOException {
+    List<SignedProposal> proposals = fixture.createProposals(4);
+    fixture.chain.vote(fixture.commitPage(proposals), "n--n", 0);
+    fixture.chain.vote(0, "yyy", 1, 2, 3);
+    fixture.chain.vote(0, "-n", 0);
+    fixture.approveProposals(fixture.chain.createKeyChange(PolicyFixture.NODE_ID, "rotated"));
+    fixture.commitEmptyBlock();
+    fixture.chain.commitFences(0);
+    restartWithPolicy("version: 2");
+    fixture.advanceTime(10_000);
+
+    // The proposals have a counted ballot, a late one, none, and a void one while still open.
+    assertEquals(
+        List.of(Result.DECIDED, Result.DECIDED, Result.LATE, Result.ACCEPTED),
+        proposals.stream().map(proposal -> fixture.castVote(proposal, Choice.YES)).toList());
+    fixture.chain.vote(0, "-yy", 0);
+    assertEquals(
+        List.of(Choice.NO, Choice.NO, Choice.YES, Choice.BLANK),
+        Lists.transform(proposals, each -> fixture.findTarget(each, Choice.YES).recordedChoice()));
+  }
+
   private SignedProposal createAddition(NodeInfo node) {
     return fixture.chain.createProposal(
         ProposalType.MEMBERSHIP_CHANGE, node.nodeId(), TestNetwork.formatNodeAddition(node));
