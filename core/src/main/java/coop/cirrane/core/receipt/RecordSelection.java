@@ -33,7 +33,7 @@ public final class RecordSelection {
     this.lateRecords = lateRecords;
   }
 
-  Entry.Decision decision() {
+  public Entry.Decision decision() {
     return (Entry.Decision) entry.content();
   }
 

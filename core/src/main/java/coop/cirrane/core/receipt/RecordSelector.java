@@ -11,6 +11,7 @@ import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.epoch.SnapshotChange;
 import coop.cirrane.core.proposal.SignedProposal;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -44,27 +45,84 @@ public final class RecordSelector {
       BlockHeader opening,
       Iterable<RecordedBlock> blocks,
       boolean addsLateRecords) {
-    Entry.Decision decision = (Entry.Decision) entry.content();
-    Entry.Decision.Count count = decision.count().orElseThrow();
-    Counter counter =
-        new Counter(
-            getWeightEpoch(count.weightEpoch()),
-            decision.yesWeight() + decision.noWeight() + decision.abstainWeight(),
-            addsLateRecords);
-    counter.addBlocks(blocks, proposal, count.proposalNumber());
-    ChoiceVector column = counter.column.build();
-    checkArgument(
-        Entry.Decision.hashBallots(column).equals(decision.ballotsHash()),
-        "the blocks do not hold the counted ballots of entry %s",
-        entry.index());
-    return new RecordSelection(
-        proposal,
-        entry,
-        opening,
-        column,
-        counter.lateColumn.build(),
-        counter.records,
-        counter.lateRecords);
+    PartialSelection selection = new PartialSelection(proposal, entry, opening, addsLateRecords);
+    selection.counter.addBlocks(blocks, proposal, selection.number);
+    return selection.finishSelection();
+  }
+
+  /** Like {@link #selectRecords} without late records, for a caller that supplies each block. */
+  public PartialSelection startSelection(
+      SignedProposal proposal, Entry entry, BlockHeader opening) {
+    return new PartialSelection(proposal, entry, opening, false);
+  }
+
+  /** A selection in progress, so that many decisions can share one read of each block. */
+  public final class PartialSelection {
+    private final SignedProposal proposal;
+    private final Entry entry;
+    private final BlockHeader opening;
+    private final Entry.Decision decision;
+    private final long number;
+    private final Counter counter;
+    private boolean isPastDeadline;
+
+    private PartialSelection(
+        SignedProposal proposal, Entry entry, BlockHeader opening, boolean addsLateRecords) {
+      this.proposal = proposal;
+      this.entry = entry;
+      this.opening = opening;
+      decision = (Entry.Decision) entry.content();
+      Entry.Decision.Count count = decision.count().orElseThrow();
+      number = count.proposalNumber();
+      counter =
+          new Counter(
+              getWeightEpoch(count.weightEpoch()),
+              decision.yesWeight() + decision.noWeight() + decision.abstainWeight(),
+              addsLateRecords);
+    }
+
+    public boolean needsBallots() {
+      return !isPastDeadline && counter.needsBallots();
+    }
+
+    /**
+     * Takes blocks in chain order, and returns about the memory of the records that it retains
+     * beyond {@code retainedIndexes}, to which it adds them.
+     */
+    public long addBlock(RecordedBlock block, BitSet retainedIndexes) {
+      isPastDeadline = block.header().timestampMs() > proposal.proposal().deadlineMs();
+      if (!needsBallots()) {
+        return 0;
+      }
+      int offset = counter.records.size();
+      counter.addBlock(block, number);
+      long byteCount = 0;
+      for (; offset < counter.records.size(); offset++) {
+        EncodedRecord record = counter.records.get(offset);
+        if (!retainedIndexes.get(record.index)) {
+          retainedIndexes.set(record.index);
+          byteCount += RecordedBlock.RECORD_OVERHEAD_BYTES + record.encoding.length;
+        }
+      }
+      return byteCount;
+    }
+
+    /** Throws {@link IllegalArgumentException} if the blocks lacked a counted ballot. */
+    public RecordSelection finishSelection() {
+      ChoiceVector column = counter.column.build();
+      checkArgument(
+          Entry.Decision.hashBallots(column).equals(decision.ballotsHash()),
+          "the blocks do not hold the counted ballots of entry %s",
+          entry.index());
+      return new RecordSelection(
+          proposal,
+          entry,
+          opening,
+          column,
+          counter.lateColumn.build(),
+          counter.records,
+          counter.lateRecords);
+    }
   }
 
   /**

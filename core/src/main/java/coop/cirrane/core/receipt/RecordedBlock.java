@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecordedBlock {
   /** An {@link EncodedRecord}, its array's header and its signers' array, without their content. */
-  private static final int RECORD_OVERHEAD_BYTES = 88;
+  static final int RECORD_OVERHEAD_BYTES = 88;
 
   private final BlockHeader header;
   private final NumberSet numbers;

@@ -1,6 +1,8 @@
 package coop.cirrane.ledger.archive;
 
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.entry.Entry;
+import java.util.List;
 import java.util.NavigableSet;
 
 /** The receipt bundles of one connection. Not thread-safe. */
@@ -11,8 +13,15 @@ public interface BundleStream {
    * coop.cirrane.core.receipt.BundleReader}, in order. The stream stays usable after an exception.
    *
    * @param ledgerIndexes those of decisions
+   * @param followingDecisions those that later bundles will take, in that order. The stream can
+   *     select their records in the same read of the blocks.
    * @param head covers the decisions, and is of no earlier epoch than the previous one
    * @param knownEpoch the highest epoch that the recipient has verified, or 0
    */
-  byte[] writeBundle(NavigableSet<Long> ledgerIndexes, Head head, long knownEpoch);
+  byte[] writeBundle(
+      NavigableSet<Long> ledgerIndexes, List<Entry> followingDecisions, Head head, long knownEpoch);
+
+  default byte[] writeBundle(NavigableSet<Long> ledgerIndexes, Head head, long knownEpoch) {
+    return writeBundle(ledgerIndexes, List.of(), head, knownEpoch);
+  }
 }

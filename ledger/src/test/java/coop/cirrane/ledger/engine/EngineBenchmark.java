@@ -63,6 +63,20 @@ public class EngineBenchmark {
   /** By block count and node, the words that it will sign, by their index. */
   private final Map<Integer, List<SortedMap<Long, Long>>> dueWords = new HashMap<>();
 
+  private int pauseEndBlockCount;
+  private int laggingNodeCount;
+
+  /**
+   * Makes the 12 heaviest nodes, with 35% of the weight, withhold their ballots on a quarter of the
+   * proposals before {@code endBlockCount}. They cast them over the blocks that follow it.
+   *
+   * @param laggingNodeCount the lightest nodes, which answer up to 500 ms times this count later
+   */
+  public void pauseHeaviestNodes(int endBlockCount, int laggingNodeCount) {
+    this.laggingNodeCount = laggingNodeCount;
+    pauseEndBlockCount = endBlockCount;
+  }
+
   @ParameterizedTest
   @EnumSource
   void measureFollower(Pattern pattern) throws InvalidBlockException {
@@ -151,7 +165,7 @@ public class EngineBenchmark {
             ProposalType.DEFAULTS.get(random.nextInt(10) < 7 ? 0 : 1).name(),
             "key-" + drawSkewed(100_000),
             "\"" + "v".repeat(random.nextInt(64, 256)) + "\"",
-            chain.getTimeMs() + 20_000,
+            chain.getTimeMs() + 20_000 + (long) pauseEndBlockCount * BLOCK_INTERVAL_MS,
             Proposal.ANY_VERSION);
   }
 
@@ -167,12 +181,16 @@ public class EngineBenchmark {
     int noPercent = List.of(0, 10, 5).get(pattern.ordinal());
     for (int nodeIndex = 0; nodeIndex < NODE_COUNT; nodeIndex++) {
       double delayMs = pattern == Pattern.DELAYED ? 100 * Math.exp(random.nextGaussian()) : 0;
+      delayMs += 500 * Math.max(0, nodeIndex + 1 + laggingNodeCount - NODE_COUNT);
       for (int position = 0; position < BATCH_SIZE; position++) {
         long number = firstNumber + position;
         double totalMs = delayMs + (isSlow[position] ? random.nextInt(1_000, 5_000) : 0);
+        boolean isPaused = blockCount < pauseEndBlockCount && nodeIndex < 12 && position % 4 == 0;
         dueWords
             .computeIfAbsent(
-                blockCount + 1 + (int) (Math.min(totalMs, 15_000) / BLOCK_INTERVAL_MS),
+                isPaused
+                    ? pauseEndBlockCount + blockCount / 32
+                    : blockCount + 1 + (int) (Math.min(totalMs, 15_000) / BLOCK_INTERVAL_MS),
                 _ ->
                     Stream.<SortedMap<Long, Long>>generate(TreeMap::new).limit(NODE_COUNT).toList())
             .get(nodeIndex)

@@ -98,8 +98,9 @@ final class ReceiptSender {
     isBundleInFlight = true;
     long epoch = knownEpoch;
     NavigableSet<Long> unsentIndexes = new TreeSet<>(takenIdsByIndex.navigableKeySet());
+    List<Entry> following = isBundleDeferred ? unsentDecisions.listFollowingDecisions() : List.of();
     CompletableFuture.supplyAsync(
-            () -> encodeBundle(unsentIndexes, epoch), services.receiptThread())
+            () -> encodeBundle(unsentIndexes, following, epoch), services.receiptThread())
         .whenCompleteAsync(
             (message, failure) -> {
               if (failure == null) {
@@ -156,14 +157,18 @@ final class ReceiptSender {
     }
   }
 
-  private WebSocketFrame encodeBundle(NavigableSet<Long> ledgerIndexes, long epoch) {
+  private WebSocketFrame encodeBundle(
+      NavigableSet<Long> ledgerIndexes, List<Entry> following, long epoch) {
     if (!channel.isActive()) {
       throw new ApiException(ErrorCode.UNAVAILABLE, "the client has disconnected");
     }
     return StreamSocket.toMessage(
         new StreamFrame.Receipts(
             bundles.writeBundle(
-                ledgerIndexes, services.archive().findLatestHead().orElseThrow(), epoch)));
+                ledgerIndexes,
+                following,
+                services.archive().findLatestHead().orElseThrow(),
+                epoch)));
   }
 
   static Entry.Decision getDecision(Entry entry) {

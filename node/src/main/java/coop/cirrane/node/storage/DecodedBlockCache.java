@@ -9,6 +9,7 @@ import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.merkle.MerkleTree;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.ChainSource;
+import coop.cirrane.core.receipt.NumberSet;
 import coop.cirrane.core.receipt.RecordedBlock;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the batches and the records that were last read from stored blocks of rules version 4, and
@@ -100,8 +102,28 @@ final class DecodedBlockCache {
                 archived.listRecords()));
   }
 
+  /**
+   * Like {@link #getRecords}, for a block that is read once: it indexes only {@code numbers}, and
+   * does not add the result to the cache.
+   */
+  RecordedBlock readRecords(long height, ChainSource source, NumberSet numbers) {
+    RecordedBlock cached = findValue(recordsByHeight, height);
+    if (cached != null) {
+      return cached;
+    }
+    ArchivedBlock archived = new EntryReader(store).getBlock(height);
+    BlockHeader header = archived.header();
+    addHeader(header);
+    return new RecordedBlock(
+        header, source.getSnapshot(header.epoch()), archived.listRecords(), numbers);
+  }
+
+  private <T> @Nullable T findValue(Cache<Long, T> cache, long height) {
+    return store.getManifest().holdsBlock(height) ? cache.getIfPresent(height) : null;
+  }
+
   private <T> T getValue(Cache<Long, T> cache, long height, Function<ArchivedBlock, T> decode) {
-    T value = store.getManifest().holdsBlock(height) ? cache.getIfPresent(height) : null;
+    T value = findValue(cache, height);
     if (value == null) {
       ArchivedBlock archived = new EntryReader(store).getBlock(height);
       addHeader(archived.header());

@@ -352,7 +352,7 @@ final class DiskLedgerArchive implements LedgerArchive {
   @Override
   public BundleStream openBundleStream(UnaryOperator<List<EpochTransition>> editTransitions) {
     BundleStream rangeStream = proofs.openBundleStream(editTransitions);
-    return (ledgerIndexes, head, knownEpoch) -> {
+    return (ledgerIndexes, followingDecisions, head, knownEpoch) -> {
       EntryReader reader = new EntryReader(store);
       List<Long> legacyIndexes =
           ledgerIndexes.stream()
@@ -360,7 +360,7 @@ final class DiskLedgerArchive implements LedgerArchive {
                   index -> !hasCount(getDecisionEntry(reader, index, head.header().ledgerSize())))
               .toList();
       if (legacyIndexes.isEmpty()) {
-        return rangeStream.writeBundle(ledgerIndexes, head, knownEpoch);
+        return rangeStream.writeBundle(ledgerIndexes, followingDecisions, head, knownEpoch);
       }
       for (int count = legacyIndexes.size(); ; count = Math.ceilDiv(count, 2)) {
         try {
@@ -454,6 +454,7 @@ final class DiskLedgerArchive implements LedgerArchive {
 
   void trimCaches() {
     ballotReader.trimCaches();
+    proofs.trimCaches();
     store.getDecodedBlocks().removeExpiredBlocks();
     findLatestHead()
         .ifPresent(

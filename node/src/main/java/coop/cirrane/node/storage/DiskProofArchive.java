@@ -2,6 +2,7 @@ package coop.cirrane.node.storage;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.cache.Cache;
 import coop.cirrane.core.api.EntryBallots;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.BlockHeader;
@@ -23,16 +24,15 @@ import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.archive.BundleStream;
 import coop.cirrane.ledger.archive.ProofArchive;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 
 /** Builds the answers of {@link ProofArchive} from a {@link DiskLedgerStore}. */
 final class DiskProofArchive implements ProofArchive {
   private final DiskLedgerStore store;
   private final ChainSource source;
   private final ProofAssembler assembler;
+  private final Cache<Object, SelectionPass> unsentPasses = StreamSelector.createCache();
 
   DiskProofArchive(DiskLedgerStore store, Ledger ledger) {
     this.store = store;
@@ -43,28 +43,30 @@ final class DiskProofArchive implements ProofArchive {
   /** Returns a stream for the decisions of rules version 4. */
   BundleStream openBundleStream(UnaryOperator<List<EpochTransition>> editTransitions) {
     BundleWriter writer = new BundleWriter(source, editTransitions);
-    RecordSelector selector = new RecordSelector(source);
-    return (ledgerIndexes, head, knownEpoch) -> {
+    StreamSelector selector = new StreamSelector(store, source, unsentPasses);
+    return (ledgerIndexes, followingDecisions, head, knownEpoch) -> {
       checkKnownEpoch(knownEpoch);
-      EntryReader reader = new EntryReader(store);
-      reader.checkHead(head);
-      PageReader pages = new PageReader(store, source, head.header().height());
-      return writer.writeBundle(
+      new EntryReader(store).checkHead(head);
+      return selector.useSelections(
+          ledgerIndexes,
+          followingDecisions,
           head,
-          knownEpoch,
-          Stream.generate(ledgerIndexes::pollFirst)
-              .takeWhile(Objects::nonNull)
-              .map(index -> pages.selectRecords(selector, getEntry(reader, index, head), false))
-              .iterator());
+          selections -> writer.writeBundle(head, knownEpoch, selections));
     };
+  }
+
+  void trimCaches() {
+    unsentPasses.cleanUp();
   }
 
   @Override
   public RangeReceipt createReceipt(
       long ledgerIndex, Head head, long knownEpoch, boolean addsLateRecords) {
     checkKnownEpoch(knownEpoch);
-    return assembler.createReceipt(
-        selectRecords(ledgerIndex, head, addsLateRecords), head, knownEpoch);
+    RecordSelection selection = selectRecords(ledgerIndex, head, addsLateRecords);
+    RangeReceipt receipt = assembler.createReceipt(selection, head, knownEpoch);
+    store.getPreparedBlocks().markServed(selection.decision());
+    return receipt;
   }
 
   @Override
@@ -149,7 +151,7 @@ final class DiskProofArchive implements ProofArchive {
     checkArgument(knownEpoch >= 0, "the known epoch must be >= 0, got %s", knownEpoch);
   }
 
-  private static Entry getEntry(EntryReader reader, long ledgerIndex, Head head) {
+  static Entry getEntry(EntryReader reader, long ledgerIndex, Head head) {
     checkArgument(
         ledgerIndex >= 0 && ledgerIndex < head.header().ledgerSize(),
         "entry %s is not under a head of ledger_size %s",

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
+import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.evidence.EpochRecord;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -49,7 +50,18 @@ final class PageReader {
     this.lastHeight = lastHeight;
   }
 
-  RecordSelection selectRecords(RecordSelector selector, Entry entry, boolean addsLateRecords) {
+  /**
+   * A decided proposal, with the heights of the blocks that voted on its page.
+   *
+   * @param prepared its batch, if the proposal was subscribed
+   */
+  record DecisionSource(
+      SignedProposal proposal,
+      BlockHeader opening,
+      Iterator<Long> heights,
+      PreparedBlocks.@Nullable Batch prepared) {}
+
+  DecisionSource locateDecision(Entry entry, boolean addsLateRecords) {
     checkArgument(
         entry.content() instanceof Entry.Decision decision && decision.count().isPresent(),
         "entry %s is not a decision of rules version 4",
@@ -61,25 +73,28 @@ final class PageReader {
     SignedProposal subscribed =
         prepared == null ? null : prepared.findProposal(decision.position());
     if (prepared != null && subscribed != null) {
-      return selector.selectRecords(
-          subscribed,
-          entry,
-          prepared.header,
-          () ->
-              Iterators.transform(
-                  iterateHeights(page, subscribed), height -> getPreparedRecords(height, prepared)),
-          false);
+      return new DecisionSource(
+          subscribed, prepared.header, iterateHeights(page, subscribed), prepared);
     }
     DecodedBlockCache.Batch batch = store.getDecodedBlocks().getBatch(page.opening.height());
     SignedProposal proposal = batch.proposals().get(decision.position());
+    return new DecisionSource(proposal, batch.header(), iterateHeights(page, proposal), null);
+  }
+
+  RecordSelection selectRecords(RecordSelector selector, Entry entry, boolean addsLateRecords) {
+    DecisionSource located = locateDecision(entry, addsLateRecords);
+    PreparedBlocks.Batch prepared = located.prepared;
     return selector.selectRecords(
-        proposal,
+        located.proposal,
         entry,
-        batch.header(),
+        located.opening,
         () ->
             Iterators.transform(
-                iterateHeights(page, proposal),
-                addsLateRecords ? this::retainRecords : this::getRecords),
+                located.heights,
+                height ->
+                    prepared != null
+                        ? getPreparedRecords(height, prepared)
+                        : addsLateRecords ? retainRecords(height) : getRecords(height)),
         addsLateRecords);
   }
 

@@ -27,14 +27,14 @@ import org.jspecify.annotations.Nullable;
  * Keeps what the receipts of subscribed proposals need of each block since their opening: the
  * proposals, their batch trees, and the records with their ballots. So a receipt reads no block
  * from the disk, however late its ballots are, and the memory follows this node's own clients.
- * Beyond the limits the oldest blocks go, and {@link DecodedBlockCache} serves their proposals.
+ * Beyond the limits the oldest blocks go, and a {@link SelectionPass} reads them from the disk.
  * Thread-safe. See journal/receipt-cost.md.
  */
 final class PreparedBlocks {
-  /** Holds 20 s for a fifth of the peak under delayed votes. */
-  static final long MAX_BYTE_COUNT = 96 << 20;
+  /** Holds 15 s for a fifth of the peak under delayed votes. */
+  static final long MAX_BYTE_COUNT = 64 << 20;
 
-  /** A decided proposal's blocks stay for this long, while its receipt waits to be sent. */
+  /** A decided proposal's blocks stay for this long, since it can have several subscribers. */
   private static final long DECIDED_RETENTION_MS = 2_000;
 
   /** A proposal that awaits manual votes is not followed for days. */
@@ -49,6 +49,7 @@ final class PreparedBlocks {
     final BlockHeader header;
     final MerkleTree tree;
     private final Map<Integer, SignedProposal> proposalsByPosition = new HashMap<>();
+    private final BitSet unservedPositions;
     private int openCount;
     private long lastDecisionMs;
 
@@ -59,6 +60,15 @@ final class PreparedBlocks {
       positions.stream()
           .forEach(position -> proposalsByPosition.put(position, proposals.get(position)));
       openCount = proposalsByPosition.size();
+      unservedPositions = (BitSet) positions.clone();
+    }
+
+    private synchronized void markServed(int position) {
+      unservedPositions.clear(position);
+    }
+
+    private synchronized boolean hasUnservedProposal() {
+      return !unservedPositions.isEmpty();
     }
 
     @Nullable SignedProposal findProposal(int position) {
@@ -156,7 +166,9 @@ final class PreparedBlocks {
       if (batch != null) {
         if (byteCount <= MAX_BYTE_COUNT
             && timeMs - batch.header.timestampMs() <= MAX_AGE_MS
-            && (batch.openCount > 0 || timeMs - batch.lastDecisionMs <= DECIDED_RETENTION_MS)) {
+            && (batch.openCount > 0
+                || batch.hasUnservedProposal()
+                || timeMs - batch.lastDecisionMs <= DECIDED_RETENTION_MS)) {
           return;
         }
         batchesByFirstNumber.remove(batch.getFirstNumber());
@@ -167,6 +179,16 @@ final class PreparedBlocks {
       }
       oldest.remove();
       byteCount -= item.byteCount;
+    }
+  }
+
+  /** Notes that the receipt of {@code decision} no longer needs the blocks. */
+  void markServed(Entry.Decision decision) {
+    Batch batch =
+        batchesByFirstNumber.get(
+            decision.count().orElseThrow().proposalNumber() - decision.position());
+    if (batch != null) {
+      batch.markServed(decision.position());
     }
   }
 

@@ -6,6 +6,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +51,39 @@ class ReceiptQueueTest {
     add(54, 54, 0, 50);
     add(55, 55, 0, 50);
     assertEquals(List.of(54L), takeIndexes());
+  }
+
+  private void addDeferred(long index, long proposalNumber) {
+    var decision =
+        new Entry.Decision(
+            Digest.ZERO,
+            Outcome.PASSED,
+            "",
+            new Digest(proposalNumber, 0, 0, 0),
+            0,
+            Digest.ZERO,
+            0,
+            0,
+            0,
+            1,
+            List.of(),
+            Optional.of(new Entry.Decision.Count(proposalNumber, 0, 0, List.of())));
+    queue.add(new Entry(index, Digest.ZERO, 0, 0, decision), 0, 30 * SECOND_NS);
+  }
+
+  @Test
+  void aBacklogGoesByProposalNumberAndLaterDecisionsKeepItsOrder() {
+    addDeferred(0, 30);
+    addDeferred(1, 10);
+    addDeferred(2, 20);
+    assertEquals(List.of(1L), takeIndexes());
+    addDeferred(3, 5);
+    assertEquals(3, queue.size());
+    assertEquals(
+        List.of(2L, 0L), queue.listFollowingDecisions().stream().map(Entry::index).toList());
+    for (long index : List.of(2L, 0L, 3L)) {
+      assertEquals(List.of(index), takeIndexes());
+    }
   }
 
   @Test

@@ -35,7 +35,7 @@ class ReceiptSenderTest {
         Path.of(System.getProperty("cirrane.root"), "test-vectors/valid/receipt-at-threshold.json");
     var head = Optional.of(Json.readFile(file, Receipt.class).head());
     BundleStream stream =
-        (indexes, _, _) -> {
+        (indexes, _, _, _) -> {
           bundles.add(List.copyOf(indexes));
           indexes.clear();
           return new byte[0];

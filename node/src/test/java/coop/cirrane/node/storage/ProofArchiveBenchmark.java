@@ -34,6 +34,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -82,6 +83,26 @@ class ProofArchiveBenchmark {
               rate,
               isSubscribed ? "subscribed" : "from the disk",
               measureStream(rate, isSubscribed));
+        }
+      }
+    }
+  }
+
+  /** The pause takes 35 s. */
+  @Test
+  void measureBacklog() throws Exception {
+    PausedLedger ledger = new PausedLedger(437, Integer.getInteger("cirrane.lagging", 30));
+    for (int run = 0; run < Integer.getInteger("cirrane.runs", 3); run++) {
+      for (PausedLedger.Delivery delivery : PausedLedger.Delivery.values()) {
+        for (int rate : List.of(4, 540)) {
+          Path data = Files.createTempDirectory(directory, "data");
+          System.out.printf(
+              Locale.ROOT,
+              "RESULT %s %d/s: %s%n",
+              delivery,
+              rate,
+              ledger.sendReceipts(data, rate, delivery));
+          LedgerStorage.deleteDirectory(data);
         }
       }
     }
