@@ -37,7 +37,49 @@ It also keeps a cliff: 64 MiB hold about 7 s, and an expiry needs blocks of 10 s
 
 A selection used to refer to its blocks. It now refers to encoded records alone, so one receipt holds at most 8 KiB per node.
 
-**Limit.** Past 96 MB or 2 minutes, the oldest proposals use the disk. Their blocks are decoded once per backlog, unless their ballots span more than the 64 MiB.
+## A backlog
+
+**Problem.** On 600 one-core nodes at 3,000 proposals a second, the three heaviest nodes paused for 30 s. A quarter of the proposals waited, and were then decided within seconds.
+7,465 of 150,000 receipts did not arrive within 70 s, and the busiest node's receipt thread did little but decode blocks.
+The guess had been that proposals which leave memory decode their blocks once per backlog. That held only while one receipt's blocks fitted in the 64 MiB.
+
+**Causes.** Receipts left the prepared blocks in three ways:
+
+- Blocks went 2 s of block time after the decision, whether or not the receipt was built. A backlog's bundles wait longer by design, so this hit light nodes too.
+- The byte limit removes the oldest batches, which are those that wait.
+- Preparation skips blocks while 32 are queued for the receipt thread, so a busy thread makes new receipts slow too. This was read in the code, and is modelled below.
+
+Each receipt then walked its own blocks in order through the LRU cache, which is the eviction pattern of the first problem again.
+
+**Change.** `SelectionPass` advances the counts of many decisions together, in height order, so a pass decodes a block once and needs no cache. Past 40 MB of records it omits its last decisions.
+A stream sorts its backlog by proposal number, and selects up to 2,048 following receipts in the same pass. Prepared blocks stay until the receipt is built, and their limit fell from 96 to 64 MB.
+
+`ProofArchiveBenchmark#measureBacklog`: 507 blocks of 80 ms under delayed votes. For 35 s, a quarter of the proposals lack 35% of the weight, so that the default thresholds are missed. The backlog is sent about 3 s after its decisions.
+With `-Dcirrane.lagging=30`, the 30 lightest nodes also answer 0.5 to 15 s later. The figures are thread CPU time, and decodings for records or proposals; those for entries count only in the time.
+Both versions ran at the same time on seven cores of a machine with a load above 100. Each figure is one run. Both got the backlog sorted by number, and every receipt was verified.
+
+| Node | Lagging | Receipts | Before: decodings; s | After: decodings; s |
+| --- | --- | --- | --- | --- |
+| 4/s, subscribed | 0 | 33 | 669; 2.0 | 0; 0.13 |
+| 540/s, subscribed | 0 | 5,104 | 57,614; 119 | 1,399; 3.4 |
+| 4/s, subscribed | 30 | 33 | 4,340; 10.8 | 0; 0.10 |
+| 540/s, subscribed | 30 | 5,101 | Stopped after over 3 minutes | 1,549; 3.8 |
+| 4/s, catching up with half of the blocks prepared | 30 | 144 | 2,915; 7.3 | 512; 1.3 |
+| 540/s, the same | 30 | 20,142 | Not run | 1,860; 8.2 |
+| 4/s, subscribed after the decisions | 30 | 33 | 4,343; 9.0 | 469; 1.0 |
+| 540/s, the same | 30 | 5,101 | Not run | 2,178; 4.6 |
+
+The last two rows show the pass alone, and the third row adds the retention. That has a price: the light node now holds 31 MB until its backlog is sent, where it had dropped to 5 MB.
+
+| Option | Verdict |
+| --- | --- |
+| Release a batch when its records are selected | Failed. A later bundle needs the batch's tree, which cost 26 decodings for 33 receipts. |
+| Keep every waiting proposal's records in memory | Not built. Nearly every record has a ballot on one of them, so the memory grows with the pause. |
+| Keep only references, and read each record at its file offset | Not built. It would approach the cost of a prompt receipt, but does not serve skipped blocks or late subscribers. |
+| Decode without hashing the body | Not built. It gains only a constant factor. |
+
+**Limit.** At 540/s a late receipt still costs about 0.7 ms, against 0.1 ms for a prompt one. A pass from the disk occupies the receipt thread, for an estimated 1 s, and new receipts wait for it.
+Streams do not share a pass. If their unsent selections together exceed 64 MB, they evict each other's, and a bundle can cost a pass. The change has not run on 600 nodes.
 
 ## The client
 
