@@ -85,7 +85,7 @@ class DurableSignatureTest extends OffenseTest {
     "DOUBLE_NOTARIZE, STOP, 3",
     "DOUBLE_NOTARIZE, POWER_LOSS, 3"
   })
-  void signaturesSurviveARestartRightAfterTheirArconflicting(
+  void signaturesSurviveARestartRightAfterTheirArrival(
       OffenseKind kind, Restart restart, int windowOffset) {
     long window = Views.getWindow(cluster.getLeader().getStatus().view()) + windowOffset;
     Digest openingHash = adversary.drawDigest();
