@@ -6,7 +6,7 @@
 
   <groupId>coop.cirrane</groupId>
   <artifactId>cirrane-parent</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>A weighted Byzantine fault tolerant decision ledger</description>
 

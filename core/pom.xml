@@ -7,7 +7,7 @@
   <parent>
     <groupId>coop.cirrane</groupId>
     <artifactId>cirrane-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
 
   <artifactId>cirrane-core</artifactId>
