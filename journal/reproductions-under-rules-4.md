@@ -4,7 +4,8 @@
 and the peer protocol, and most storage tests still build chains of version 3. A fix could therefore have been lost without a failing test.
 
 **Method.** The scripts and the [fault scenarios](../docs/internals/fault-testing.md#results) ran on commit `83db99c1`, on a shared 32-core VM with a load
-average of up to 195. Most nodes ran without the optimizing compiler, to save CPU time.
+average of up to 195. Most nodes ran without the optimizing compiler, to save CPU time. The script for a damaged startup cache was not run.
+Every script that this file does not name passed; two of them needed a second run, after their set-up had timed out under load.
 
 ## Scripts whose format changed
 
@@ -15,12 +16,12 @@ An adapted script differs from the original only as stated.
 | A damaged block hides a late ballot | Late ballots are records of the receipt | `RecordHistoryTest.neverOmitsTheLateBallotOfADamagedBlock` (new; it failed with a reader that skips the block). The script passes when it takes the signature from the receipt. |
 | Retired keys forge proofs under a trusted head | The forger builds the old receipt | `RetiredEpochProofTest` (new; it failed without the check of the trusted epoch) for counted and late ballots. Evidence and heads use the same code as before: `VerifyCommandTest.trustedHeadVouchesForNothingThatRestsOnEarlierKeys`, `ReceiptVerifierTest.trustedEpochRefusesEarlierHeadsAndOtherChains`. |
 | An export saves another entry's evidence; a ban hits a successor | Two choice vectors are no offense any more | Both scripts pass with two conflicting proposals as the offense. `OpenChangesTest.anOpenChangeDoesNotApplyToTheNextNodeWithItsId` has the second case. |
-| A peer sends keys with one hash code | The peer protocol's version | `ProposalTest.decodesKeysWithOneHashCodeWithinTheAllocationLimit`; proposals are decoded as before. |
+| A peer sends keys with one hash code | The peer protocol's version and the frame's layout | `ProposalTest.decodesKeysWithOneHashCodeWithinTheAllocationLimit`. The script passes with the new frame. |
 | An unreadable sector | The script's injector fails only `read`, so the retry with `O_DIRECT` succeeds | `SegmentReadErrorTest.aPeerRepairsAPermanentError`, below the rules, on a chain of version 3. With wrong bytes in the sector the script passes. |
 | A second late choice | The late ballot's form | `WebhookTest.operatorsLateVoteStandsAgainstAPromisedAnswer` |
 | A new node's late vote under a reused ID | The same | `LateBallotsTest.aSuccessorInheritsNoChoice` |
 
-Five scripts play a peer that signs ballot sets, which no longer exist. Their cases run in the simulator, and only `double_signer`, `random` and
+Five scripts play a peer that signs ballot sets, which no longer exist, and were not run. Their cases run in the simulator, and only `double_signer`, `random` and
 `byzantine_relays` send conflicting records to real processes.
 
 | Case | Test |
