@@ -45,7 +45,7 @@ The faults were kills, a kill of all nodes, stops, pauses with and without a quo
 | Under 1 s left | 45 | 332 | 180 | 295 |
 | The node or quorum was down until 5 s before the deadline, or the node restarted and had to ask again | 419 | 437 | 589 | 497 |
 | 1 to 5 s left, in the first seconds of the run or during a fault | 4 | 0 | 0 | 6 |
-| Unexplained | 0 | 0 | 0 | 2 |
+| Lost, by find 3 | 0 | 0 | 0 | 2 |
 
 Seven ballots of run 4 are in two records each, with the same choice. No other ballot is recorded twice, except after a key change voided it.
 
@@ -66,8 +66,9 @@ Each ran on five nodes, for a node with a separate signer and, where it applies,
    answered `late` to another choice, and reported it as recorded. It now reads the history if its keys have changed since the decision
    (`LateBallotsTest.aKeyChangeAllowsNoSecondVoteOnADecidedProposal`).
 2. **A lost disk and a later rotation void a recorded manual vote.** This follows from the design, and the manual now says so.
-3. **Two late webhook answers were not recorded, with 26 s left.** This is open. Both were yes, on one cold page. They arrived 9 s after a reload of the policy, 5 s after the fence of a
-   restarted signer, and 0.1 s after a boundary with a key change of another node. Other answers of the same response were recorded. A `later` that crossed the answer could have revoked it, or a late record could have
-   been lost at the boundary. A directed run with reloads, signer restarts and a boundary each second lost none of 12,000 ballots.
+3. **A reload of the policy skipped a page, fixed.** Two late webhook answers were not recorded, with 26 s left. The first guesses were a revoked yes and a record lost at a boundary,
+   and a directed run lost none of 12,000 ballots. The signer's journal then showed that neither was signed. A reload visited the open pages one per task, by height, and so missed a page
+   whose last proposal was decided meanwhile, as this one was about 0.1 s before the reload's log line. Such a page awaited the old dispatcher until a restart. A reload now lists the open pages at once
+   (`LateBallotsTest.aPageThatIsDecidedDuringAReloadFollowsTheNewRules`). The cause is inferred from that timing and the test; the four runs precede the fix.
 
 Not tested: partitions, power loss, withdrawals, streams, floods, double consensus votes, and the upgrade.

@@ -99,8 +99,8 @@ final class AwaitingIndex {
     return List.copyOf(closedPages.keySet());
   }
 
-  long getLastOpenHeight() {
-    return openPages.isEmpty() ? 0 : openPages.lastKey();
+  List<AwaitingPage> listOpenPages() {
+    return List.copyOf(openPages.values());
   }
 
   void defer(AwaitingPage page, int position, Verdict verdict) {

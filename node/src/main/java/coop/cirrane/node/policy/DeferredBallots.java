@@ -49,10 +49,9 @@ final class DeferredBallots {
   private RuleSet rules;
   private Optional<WebhookDispatcher> webhook;
 
-  /** The open pages above the first height and up to the second still follow earlier rules. */
-  private long reloadedHeight;
+  /** The pages that were open at the last reload and still follow earlier rules. They can close. */
+  private final Queue<AwaitingPage> stalePages = new ArrayDeque<>();
 
-  private long lastReloadHeight;
   private boolean isBacklogScheduled;
   private boolean isLateBacklogScheduled;
 
@@ -157,8 +156,8 @@ final class DeferredBallots {
     rules = newRules;
     close();
     webhook = createDispatcher();
-    reloadedHeight = -1;
-    lastReloadHeight = index.getLastOpenHeight();
+    stalePages.clear();
+    stalePages.addAll(index.listOpenPages());
     for (AwaitingPage page : index.listClosedPages()) {
       IntStream.range(0, page.size())
           .filter(position -> page.getState(position).needsChoice())
@@ -206,20 +205,14 @@ final class DeferredBallots {
 
   private void evaluateBacklogPage() {
     isBacklogScheduled = false;
-    AwaitingPage stale =
-        reloadedHeight < lastReloadHeight
-            ? index
-                .findOpenPageAfter(reloadedHeight)
-                .filter(page -> page.height <= lastReloadHeight)
-                .orElse(null)
-            : null;
+    AwaitingPage stale = stalePages.poll();
     if (stale != null) {
-      reloadedHeight = stale.height;
-      evaluateOldPage(stale, State::needsChoice);
+      if (!stale.isRemoved) {
+        evaluateOldPage(stale, State::needsChoice);
+      }
     } else if (!backlog.isEmpty()) {
       evaluateOldPage(backlog.remove(), state -> state == State.RULES);
     } else {
-      lastReloadHeight = reloadedHeight;
       return;
     }
     scheduleBacklog();

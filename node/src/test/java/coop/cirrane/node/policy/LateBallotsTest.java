@@ -271,6 +271,15 @@ class LateBallotsTest {
         Lists.transform(proposals, each -> fixture.findTarget(each, Choice.YES).recordedChoice()));
   }
 
+  @Test
+  void aPageThatIsDecidedDuringAReloadFollowsTheNewRules() throws IOException {
+    List<SignedProposal> proposals = Stream.generate(fixture::commitProposal).limit(3).toList();
+    fixture.startReload(ABSTAIN_POLICY);
+    fixture.passWithoutThisNode(proposals.getLast());
+    fixture.advanceTime(1_000);
+    assertEquals(Collections.nCopies(3, Choice.ABSTAIN), listBallots(proposals));
+  }
+
   private SignedProposal createAddition(NodeInfo node) {
     return fixture.chain.createProposal(
         ProposalType.MEMBERSHIP_CHANGE, node.nodeId(), TestNetwork.formatNodeAddition(node));

@@ -451,6 +451,17 @@ final class PolicyFixture implements AutoCloseable {
     advanceTime(1_000);
   }
 
+  /** Loads {@code policy}, and leaves the tasks that this causes in the queue. */
+  void startReload(String policy) throws IOException {
+    Files.writeString(policyFile, policy);
+    long endMs = elapsedMs + 1_000;
+    while (!timers.isEmpty() && timers.element().dueMs() <= endMs) {
+      Timer timer = timers.remove();
+      advanceClocks(timer.dueMs());
+      runPolicyTask(timer.task());
+    }
+  }
+
   void advanceTime(long intervalMs) {
     long endMs = elapsedMs + intervalMs;
     runTasks();
