@@ -70,5 +70,6 @@ Each ran on five nodes, for a node with a separate signer and, where it applies,
    and a directed run lost none of 12,000 ballots. The signer's journal then showed that neither was signed. A reload visited the open pages one per task, by height, and so missed a page
    whose last proposal was decided meanwhile, as this one was about 0.1 s before the reload's log line. Such a page awaited the old dispatcher until a restart. A reload now lists the open pages at once
    (`LateBallotsTest.aPageThatIsDecidedDuringAReloadFollowsTheNewRules`). The cause is inferred from that timing and the test; the four runs precede the fix.
+   A short fifth run at `ed3f6667`, with a killed signer, a restore and 6,778 decisions, had no violation.
 
 Not tested: partitions, power loss, withdrawals, streams, floods, double consensus votes, and the upgrade.
