@@ -33,6 +33,7 @@ import coop.cirrane.node.health.VoterFault;
 import coop.cirrane.node.policy.BallotRoutes;
 import coop.cirrane.node.policy.PolicyEngine;
 import coop.cirrane.node.policy.ReplicaAccess;
+import coop.cirrane.node.runtime.BlockTimeline;
 import coop.cirrane.node.runtime.LatencyHistograms;
 import coop.cirrane.node.runtime.ListenerList;
 import coop.cirrane.node.runtime.NodeMetrics;
@@ -211,6 +212,9 @@ public final class CirraneNode implements AutoCloseable {
             this::fail));
     listeners.add(metrics);
     listeners.add(new StageMetrics(meterRegistry, identity));
+    if (LOG.isDebugEnabled()) {
+      listeners.add(new BlockTimeline(clock, LOG::debug));
+    }
     listeners.add(policy);
     listeners.add(submissions);
 
