@@ -195,10 +195,13 @@ public final class Replica {
     return replica.host().getWallTimeMs();
   }
 
-  /** Describes a clock that differs from those in the last barrier, or in the last clock probe. */
-  public Optional<String> findClockFault() {
-    return ClockProbe.describeFault(getLoop().getShared().barriers.computeClockOffsetMs())
-        .or(() -> getStatus().findClockFault());
+  /**
+   * Returns how far this node's clock is ahead of those in the last barrier, or in the last clock
+   * probe if the barrier shows no fault.
+   */
+  public long getClockOffsetMs() {
+    long offsetMs = getLoop().getShared().barriers.computeClockOffsetMs();
+    return ClockProbe.describeFault(offsetMs).isPresent() ? offsetMs : getStatus().clockOffsetMs();
   }
 
   public ReplicaStatus getStatus() {

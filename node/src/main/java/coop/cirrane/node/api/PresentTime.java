@@ -1,5 +1,6 @@
 package coop.cirrane.node.api;
 
+import coop.cirrane.consensus.pacing.ClockProbe;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.values.ValueAnswer;
@@ -13,18 +14,28 @@ import org.jspecify.annotations.Nullable;
  * The present, for the answers of one request.
  *
  * @param ledgerTimeMs that of the last final block
- * @param clockFault why {@code wallTimeMs} is known to be wrong, if it is
+ * @param clockOffsetMs how far {@code wallTimeMs} is ahead of the peers' clocks
  */
-public record PresentTime(long wallTimeMs, long ledgerTimeMs, Optional<String> clockFault) {
+public record PresentTime(long wallTimeMs, long ledgerTimeMs, long clockOffsetMs) {
   /** Above what the tolerated offsets of a leader's clock and of this node's add up to. */
   private static final long MAX_UNREPORTED_LEAD_MS = 10_000;
+
+  /** Returns why {@code wallTimeMs} is known to be wrong, if it is. */
+  Optional<String> findClockFault() {
+    return ClockProbe.describeFault(clockOffsetMs);
+  }
+
+  /** Returns this node's wall time, or the peers' if this node's is wrong. */
+  private long getReferenceTimeMs() {
+    return findClockFault().isPresent() ? wallTimeMs - clockOffsetMs : wallTimeMs;
+  }
 
   /**
    * Returns how far the ledger's time is ahead of the clocks, or null if their offsets explain it.
    */
   @Nullable Long findLedgerLeadMs() {
-    long leadMs = ledgerTimeMs - wallTimeMs;
-    return clockFault.isPresent() || leadMs <= MAX_UNREPORTED_LEAD_MS ? null : leadMs;
+    long leadMs = ledgerTimeMs - getReferenceTimeMs();
+    return leadMs <= MAX_UNREPORTED_LEAD_MS ? null : leadMs;
   }
 
   /** Returns a sentence and a space if new proposals can be late already, or else "". */
@@ -49,9 +60,9 @@ public record PresentTime(long wallTimeMs, long ledgerTimeMs, Optional<String> c
   long getTimeMs(LedgerArchive archive, String type, String key, KeyValue latest) {
     Long leadMs = findLedgerLeadMs();
     if (leadMs != null
-        && latest.effectiveMs().orElse(0) > wallTimeMs
+        && latest.effectiveMs().orElse(0) > getReferenceTimeMs()
         && !archive
-            .findValueInForce(type, key, latest, Long.MAX_VALUE, wallTimeMs)
+            .findValueInForce(type, key, latest, Long.MAX_VALUE, getReferenceTimeMs())
             .equals(archive.findValueInForce(type, key, latest, Long.MAX_VALUE, ledgerTimeMs))) {
       throw createLeadError(type, key, leadMs);
     }
@@ -69,7 +80,7 @@ public record PresentTime(long wallTimeMs, long ledgerTimeMs, Optional<String> c
     if (leadMs != null
         && state
             .inForce()
-            .filter(value -> value.version().effectiveMs().orElse(0) > wallTimeMs)
+            .filter(value -> value.version().effectiveMs().orElse(0) > getReferenceTimeMs())
             .isPresent()) {
       throw createLeadError(state.key().type(), state.key().key(), leadMs);
     }
@@ -87,6 +98,7 @@ public record PresentTime(long wallTimeMs, long ledgerTimeMs, Optional<String> c
 
   /** Throws an exception that names {@code condition}, if the clock is known to be wrong. */
   long requireTimeMs(String condition) {
+    Optional<String> clockFault = findClockFault();
     if (clockFault.isPresent()) {
       throw new ApiException(
           ErrorCode.UNAVAILABLE,

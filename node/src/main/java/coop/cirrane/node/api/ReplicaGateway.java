@@ -83,7 +83,7 @@ public final class ReplicaGateway {
             new PresentTime(
                 replica.getWallTimeMs(),
                 node.ledger().getFinalizedState().timestampMs(),
-                replica.findClockFault()));
+                replica.getClockOffsetMs()));
   }
 
   /**

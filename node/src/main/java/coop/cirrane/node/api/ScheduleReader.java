@@ -77,7 +77,7 @@ public final class ScheduleReader implements AutoCloseable {
         };
     return new ValueReader(
         source,
-        present.clockFault().isPresent()
+        present.findClockFault().isPresent()
             ? OptionalLong.empty()
             : OptionalLong.of(present.wallTimeMs()));
   }

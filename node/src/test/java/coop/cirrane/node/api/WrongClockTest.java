@@ -127,6 +127,11 @@ class WrongClockTest {
         assertTrue(response.body().contains("ahead of the clocks"), response.body());
         assertEquals(200, query(0, route, "old").statusCode(), route);
       }
+
+      setWrongClock(Duration.ofDays(-20), "ms ahead");
+      for (String route : List.of("values", "history", "keys")) {
+        assertEquals(503, query(WRONG_INDEX, route, "key").statusCode(), route);
+      }
     }
   }
 }

@@ -9,7 +9,6 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import coop.cirrane.consensus.pacing.ClockProbe;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.Block;
@@ -430,9 +429,7 @@ final class PolicyFixture implements AutoCloseable {
     List<VoteTargets.Target> targets = List.of(findTarget(proposal, choice));
     var present =
         new PresentTime(
-            chain.getTimeMs() + clockOffsetMs,
-            chain.getState().timestampMs(),
-            ClockProbe.describeFault(clockOffsetMs));
+            chain.getTimeMs() + clockOffsetMs, chain.getState().timestampMs(), clockOffsetMs);
     return requireNonNull(
         await(engine.getManualVoting().castVotes(targets, choice, present)).get(proposal.id()));
   }
