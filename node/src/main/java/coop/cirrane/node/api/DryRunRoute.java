@@ -27,7 +27,7 @@ import java.util.Optional;
  * The route that forecasts the effect of an unsigned proposal at one height. A refusal follows the
  * present state and time, as that of a submission does.
  */
-record DryRunRoute(LedgerArchive archive, ReplicaGateway gateway, SignatureScheme scheme) {
+record DryRunRoute(LedgerArchive archive, LedgerGateway gateway, SignatureScheme scheme) {
   private static final MemberSignature NO_SIGNATURE =
       new MemberSignature(
           0, 1, List.of(), Ed25519Signature.fromBytes(new byte[Ed25519Signature.LENGTH]));

@@ -44,12 +44,15 @@ final class EntryRoutes {
   private static final long HEARTBEAT_INTERVAL_MS = 10_000;
 
   private final LedgerArchive archive;
-  private final ReplicaGateway gateway;
-  private final NodeMonitor monitor;
+  private final LedgerGateway gateway;
+  private final LedgerMonitor monitor;
   private final FilterValidator filters;
 
   EntryRoutes(
-      LedgerArchive archive, ReplicaGateway gateway, NodeMonitor monitor, FilterValidator filters) {
+      LedgerArchive archive,
+      LedgerGateway gateway,
+      LedgerMonitor monitor,
+      FilterValidator filters) {
     this.filters = filters;
     this.archive = archive;
     this.gateway = gateway;

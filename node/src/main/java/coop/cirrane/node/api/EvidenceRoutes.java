@@ -21,7 +21,7 @@ import coop.cirrane.node.runtime.ForkReport;
 import java.util.List;
 
 /** The routes that build and prove evidence. */
-record EvidenceRoutes(NodeAccess node, ReplicaGateway gateway) {
+record EvidenceRoutes(LedgerAccess node, LedgerGateway gateway) {
   void register(Router router) {
     router.addPublicRoute("POST", "/v1/evidence/preview", this::previewEvidence);
     router.addPublicRoute(

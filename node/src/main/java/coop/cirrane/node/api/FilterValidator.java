@@ -21,15 +21,15 @@ final class FilterValidator {
   private static final int TRANSITIONS_PER_QUERY = 256;
 
   private final LedgerArchive archive;
-  private final ReplicaGateway gateway;
-  private final NodeMonitor monitor;
+  private final LedgerGateway gateway;
+  private final LedgerMonitor monitor;
 
   /** The members of the epochs up to {@link #scannedEpoch}. Both are guarded by {@code this}. */
   private final Set<String> pastMemberIds = new HashSet<>();
 
   private long scannedEpoch;
 
-  FilterValidator(NodeAccess node, ReplicaGateway gateway, NodeMonitor monitor) {
+  FilterValidator(LedgerAccess node, LedgerGateway gateway, LedgerMonitor monitor) {
     archive = node.archive();
     this.gateway = gateway;
     this.monitor = monitor;

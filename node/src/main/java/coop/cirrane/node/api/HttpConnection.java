@@ -35,6 +35,7 @@ import io.netty.util.concurrent.PromiseNotifier;
 import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
@@ -55,9 +56,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
       FairLimiter<InetAddress> requestLimiter,
       FairLimiter<InetAddress> responseLimiter,
       ExecutorService requestThreads,
-      NodeMonitor monitor,
+      LedgerMonitor monitor,
       ApiMetrics metrics,
-      StreamSession.Services streamServices) {}
+      Optional<StreamSession.Services> streamServices) {}
 
   private final Services services;
   private final ConnectionGuard guard;
@@ -100,7 +101,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
       Router.checkQuery(target.parameters(), List.of());
       services.monitor().checkNotHalted();
       new StreamSocket(
-              services.streamServices(),
+              services
+                  .streamServices()
+                  .orElseThrow(
+                      () ->
+                          new IllegalArgumentException(
+                              "a mirror has no proposal stream; use /v1/events or the receipt route")),
               guard,
               context.channel(),
               message.headers().contains(TransitionPages.REQUEST_HEADER))

@@ -7,6 +7,7 @@ import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.MerklePath;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.EpochTransition;
+import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Domain;
 import coop.cirrane.core.epoch.Epoch;
@@ -14,6 +15,7 @@ import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -21,12 +23,14 @@ import java.util.function.Supplier;
 final class LedgerRoutes {
   private static final int MAX_SEGMENT_BYTES = 2 << 20;
 
-  private final NodeAccess node;
+  private final LedgerAccess node;
   private final LedgerArchive archive;
-  private final ReplicaGateway gateway;
+  private final LedgerGateway gateway;
+  private final LedgerMonitor monitor;
 
-  LedgerRoutes(NodeAccess node, ReplicaGateway gateway) {
+  LedgerRoutes(LedgerAccess node, LedgerGateway gateway, LedgerMonitor monitor) {
     this.node = node;
+    this.monitor = monitor;
     archive = node.archive();
     this.gateway = gateway;
   }
@@ -37,7 +41,7 @@ final class LedgerRoutes {
     router.addPublicRoute(
         "GET", "/v1/proofs/consistency", this::getConsistencyProof, "old_size", "new_size");
     router.addPublicRoute("GET", "/v1/epochs/{epoch}", this::getEpoch, "known_epoch");
-    router.addPublicRoute("GET", "/v1/blocks", this::getBlocks, "from_height");
+    router.addPublicRoute("GET", "/v1/blocks", this::getBlocks, "from_height", "wait_ms");
     new ValueRoutes(archive, gateway).register(router);
   }
 
@@ -94,9 +98,17 @@ final class LedgerRoutes {
 
   private ApiResponse getBlocks(ApiRequest request) throws InterruptedException {
     long height = request.getInteger("from_height", 1, Limits.MAX_JSON_INTEGER);
-    findOrConfirmAbsence(
-        () -> archive.findLatestHead().filter(head -> head.header().height() >= height),
-        () -> "the chain has no block at height " + height);
+    Supplier<Optional<Head>> findHead =
+        () -> archive.findLatestHead().filter(head -> head.header().height() >= height);
+    long waitMs = request.getWaitMs();
+    // A follower of an idle ledger must not start a read barrier with each request.
+    if (waitMs > 0
+        && !request
+            .cancellation()
+            .await(() -> monitor.awaitCondition(() -> findHead.get().isPresent(), waitMs))) {
+      return new ApiResponse.Content(204, Map.of(), new byte[0]);
+    }
+    findOrConfirmAbsence(findHead, () -> "the chain has no block at height " + height);
     return gateway.runQuery(
         request,
         () ->

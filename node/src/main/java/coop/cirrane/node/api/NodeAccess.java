@@ -43,4 +43,5 @@ public record NodeAccess(
     BooleanSupplier isBackfillUrgent,
     PeerHealth peerHealth,
     IntSupplier peerKeyCount,
-    SubmissionStore submissions) {}
+    SubmissionStore submissions)
+    implements LedgerAccess {}

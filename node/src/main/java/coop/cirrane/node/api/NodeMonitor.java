@@ -2,31 +2,22 @@ package coop.cirrane.node.api;
 
 import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.ReplicaStatus;
-import coop.cirrane.consensus.host.ReplicaListener;
-import coop.cirrane.consensus.protocol.EpochCertificate;
 import coop.cirrane.consensus.read.BarrierResult;
 import coop.cirrane.consensus.read.Reachability;
 import coop.cirrane.core.api.ApiError;
-import coop.cirrane.core.api.ApiException;
-import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.block.Head;
-import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.range.VoterAttestation;
 import coop.cirrane.ledger.ExecutedBlock;
-import coop.cirrane.ledger.archive.LedgerArchive;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 
 /** Follows the replica's progress, so that other threads can read it or wait for it. */
-final class NodeMonitor implements ReplicaListener {
+final class NodeMonitor extends LedgerMonitor {
   private static final long PHASE_REFRESH_INTERVAL_NS = 100_000_000L;
 
   /** The age of the latest certificate or read barrier at which a pong starts another barrier. */
@@ -50,27 +41,18 @@ final class NodeMonitor implements ReplicaListener {
     }
   }
 
-  private final LedgerArchive archive;
   private final ReplicaGateway gateway;
   private final AtomicBoolean isCheckingQuorum = new AtomicBoolean();
-  private volatile CountDownLatch nextHead = new CountDownLatch(1);
-  private volatile Epoch epoch;
   private volatile Progress progress = new Progress(0, 0, 0);
-  private volatile boolean isHalted;
+
   private volatile boolean isReady;
   private volatile long phaseRefreshTimeNs = System.nanoTime();
   private volatile boolean reachesQuorum = true;
   private volatile long quorumRefreshTimeNs = System.nanoTime();
 
   NodeMonitor(NodeAccess node, ReplicaGateway gateway) {
-    archive = node.archive();
+    super(node);
     this.gateway = gateway;
-    epoch = Epoch.createFirst(node.genesis());
-  }
-
-  @Override
-  public void onEpochStarted(Epoch startedEpoch) {
-    epoch = startedEpoch;
   }
 
   @Override
@@ -82,12 +64,7 @@ final class NodeMonitor implements ReplicaListener {
       reachesQuorum = true;
       quorumRefreshTimeNs = System.nanoTime();
     }
-    if (head.isPresent()) {
-      // The waiters wake one another, so this thread's cost does not grow with their number.
-      CountDownLatch previous = nextHead;
-      nextHead = new CountDownLatch(1);
-      previous.countDown();
-    }
+    super.onCommitted(block, head);
   }
 
   /** A nullification needs a commit quorum too. */
@@ -113,24 +90,8 @@ final class NodeMonitor implements ReplicaListener {
     return ballotCount;
   }
 
-  @Override
-  public void onFork(EpochCertificate first, EpochCertificate second) {
-    isHalted = true;
-  }
-
-  Epoch getEpoch() {
-    return epoch;
-  }
-
   Progress getProgress() {
     return progress;
-  }
-
-  void checkNotHalted() {
-    if (isHalted) {
-      throw new ApiException(
-          ErrorCode.UNAVAILABLE, "this node saw conflicting finalizations and has halted");
-    }
   }
 
   CompletableFuture<ReplicaStatus> fetchStatus() {
@@ -152,7 +113,7 @@ final class NodeMonitor implements ReplicaListener {
     long intervalNs =
         Math.max(
             reachesQuorum ? QUORUM_REFRESH_INTERVAL_NS : 0,
-            QUORUM_CHECK_INTERVAL_NS_PER_NODE * epoch.snapshot().nodeCount());
+            QUORUM_CHECK_INTERVAL_NS_PER_NODE * getEpoch().snapshot().nodeCount());
     boolean isStale = nowNs - quorumRefreshTimeNs >= intervalNs;
     if (isReady && isStale && isCheckingQuorum.compareAndSet(false, true)) {
       quorumRefreshTimeNs = nowNs;
@@ -182,29 +143,5 @@ final class NodeMonitor implements ReplicaListener {
                   ? Optional.empty()
                   : Optional.of(ReplicaGateway.describeFailure(reachability));
             });
-  }
-
-  /** Returns whether the archive holds the entry at {@code ledgerIndex} within {@code waitMs}. */
-  boolean awaitEntry(long ledgerIndex, long waitMs) throws InterruptedException {
-    return awaitCondition(() -> archive.getLedgerSize() > ledgerIndex, waitMs);
-  }
-
-  /**
-   * Returns whether {@code condition}, which depends on the latest head, holds within {@code
-   * waitMs}.
-   */
-  boolean awaitCondition(BooleanSupplier condition, long waitMs) throws InterruptedException {
-    long deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMs);
-    for (CountDownLatch head = nextHead; !condition.getAsBoolean(); head = nextHead) {
-      if (!head.await(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  /** Returns whether a head is stored within {@code waitMs}. */
-  boolean awaitNextHead(long waitMs) throws InterruptedException {
-    return nextHead.await(waitMs, TimeUnit.MILLISECONDS);
   }
 }

@@ -4,7 +4,7 @@ import coop.cirrane.core.block.ReadPoint;
 import coop.cirrane.ledger.archive.LedgerArchive;
 
 /** The route that lists the proposals without an outcome. */
-record OpenProposalRoute(LedgerArchive archive, ReplicaGateway gateway, FilterValidator filters) {
+record OpenProposalRoute(LedgerArchive archive, LedgerGateway gateway, FilterValidator filters) {
   void register(Router router) {
     router.addPublicRoute(
         "GET",

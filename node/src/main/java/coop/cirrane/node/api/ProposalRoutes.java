@@ -9,29 +9,24 @@ import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.SubmissionResult;
-import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
-import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.ledger.Rejection;
-import coop.cirrane.ledger.archive.HistoryUnavailableException;
-import coop.cirrane.ledger.archive.LedgerArchive;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The routes that take signed submissions and return receipts. */
+/** The routes that take signed submissions. */
 final class ProposalRoutes {
   /** An item of a few bytes can leave an error of hundreds, so the body's size is no bound. */
   private static final int MAX_BATCH_ITEM_COUNT = 262_144;
@@ -42,26 +37,19 @@ final class ProposalRoutes {
   private final NodeAccess node;
   private final ReplicaGateway gateway;
   private final ProposalIntake intake;
-  private final Subscriptions subscriptions;
+  private final ReceiptRoute receipts;
 
   ProposalRoutes(
       NodeAccess node, ReplicaGateway gateway, ProposalIntake intake, Subscriptions subscriptions) {
     this.node = node;
     this.gateway = gateway;
     this.intake = intake;
-    this.subscriptions = subscriptions;
+    receipts = new ReceiptRoute(node, gateway, subscriptions);
   }
 
   void register(Router router) {
     router.addPublicRoute("POST", "/v1/proposals", this::submitProposal, "wait_ms", "known_epoch");
     router.addPublicRoute("POST", "/v1/proposals/batch", this::submitBatch);
-    router.addPublicRoute(
-        "GET",
-        "/v1/proposals/{proposal_id}/receipt",
-        this::getReceipt,
-        "wait_ms",
-        "known_epoch",
-        "late_ballots");
     router.addPublicRoute("POST", "/v1/withdrawals", this::submitWithdrawal);
     router.addPublicRoute("POST", "/v1/evidence", this::submitEvidence);
   }
@@ -75,9 +63,9 @@ final class ProposalRoutes {
       throw new ApiException(result.error());
     }
     OptionalLong ledgerIndex =
-        waitMs == 0 ? OptionalLong.empty() : awaitDecision(request, proposal.id());
+        waitMs == 0 ? OptionalLong.empty() : receipts.awaitDecision(request, proposal.id());
     return ledgerIndex.isPresent()
-        ? createReceiptResponse(request, ledgerIndex.getAsLong(), knownEpoch)
+        ? receipts.createReceiptResponse(request, ledgerIndex.getAsLong(), knownEpoch)
         : acknowledgeSubmission(new StoredSubmission.OfProposal(proposal), proposal.id());
   }
 
@@ -176,95 +164,6 @@ final class ProposalRoutes {
         proposal,
         (id, error) -> result.complete(SubmissionResult.create(id, error)));
     return result.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS);
-  }
-
-  private ApiResponse getReceipt(ApiRequest request) throws InterruptedException {
-    Digest proposalId = request.getDigest("proposal_id");
-    long knownEpoch = request.getKnownEpoch();
-    // A subscription reads the entry, which fails for a pruned or damaged block.
-    OptionalLong ledgerIndex = node.archive().findDecisionIndex(proposalId);
-    if (ledgerIndex.isEmpty()) {
-      ledgerIndex = awaitDecision(request, proposalId);
-    }
-    if (ledgerIndex.isEmpty()) {
-      gateway.awaitBarrier();
-      ledgerIndex = node.archive().findDecisionIndex(proposalId);
-    }
-    if (ledgerIndex.isEmpty()) {
-      return fetchFromPeers(request, proposalId, node.archive().getFirstHeldIndex() > 0)
-          .orElseThrow(
-              () ->
-                  createAbsenceError(node.archive(), "proposal " + proposalId + " has no outcome"));
-    }
-    try {
-      return createReceiptResponse(request, ledgerIndex.getAsLong(), knownEpoch);
-    } catch (HistoryUnavailableException e) {
-      return fetchFromPeers(request, proposalId, true).orElseThrow(() -> e);
-    }
-  }
-
-  /** A peer's receipt holds no late ballots. */
-  private Optional<ApiResponse> fetchFromPeers(
-      ApiRequest request, Digest proposalId, boolean lacksHistory) {
-    return lacksHistory && !request.getBoolean("late_ballots")
-        ? node.fetchReceiptFromPeers()
-            .apply(proposalId, request.getKnownEpoch())
-            .map(request::createProofResponse)
-        : Optional.empty();
-  }
-
-  /** Reports that a proposal is absent, unless it could be in the entries that this node lacks. */
-  static ApiException createAbsenceError(LedgerArchive archive, String message) {
-    long firstIndex = archive.getFirstHeldIndex();
-    return firstIndex == 0
-        ? new ApiException(ErrorCode.NOT_FOUND, message)
-        : new ApiException(
-            ErrorCode.UNAVAILABLE,
-            message
-                + " from ledger index "
-                + firstIndex
-                + " on, and this node lacks the earlier entries");
-  }
-
-  private OptionalLong awaitDecision(ApiRequest request, Digest proposalId)
-      throws InterruptedException {
-    long waitMs = request.getWaitMs();
-    CountDownLatch decided = new CountDownLatch(1);
-    Subscriptions.Subscriber subscriber = _ -> decided.countDown();
-    subscriptions.add(proposalId, subscriber);
-    try {
-      boolean isDecided =
-          subscriptions.notifyIfDecided(proposalId)
-              || request.cancellation().await(() -> decided.await(waitMs, TimeUnit.MILLISECONDS));
-      return isDecided ? node.archive().findDecisionIndex(proposalId) : OptionalLong.empty();
-    } finally {
-      subscriptions.remove(proposalId, subscriber);
-    }
-  }
-
-  private ApiResponse createReceiptResponse(ApiRequest request, long ledgerIndex, long knownEpoch)
-      throws InterruptedException {
-    boolean addsLateBallots = request.getBoolean("late_ballots");
-    return gateway.runQuery(
-        request,
-        () ->
-            request.createProofResponse(
-                addsLateBallots
-                    ? createLatestReceipt(ledgerIndex, knownEpoch)
-                    : node.archive().createReceipt(ledgerIndex, knownEpoch)));
-  }
-
-  /** Its head reaches the epoch of every late ballot. Those of older rules are in the tally. */
-  private Receipt createLatestReceipt(long ledgerIndex, long knownEpoch) {
-    LedgerArchive archive = node.archive();
-    Head head = archive.findLatestHead().orElseThrow();
-    return ReceiptSender.getDecision(archive.readEntries(ledgerIndex, 1).getFirst())
-            .count()
-            .isPresent()
-        ? archive
-            .getProofs()
-            .createReceipt(ledgerIndex, head, Math.min(knownEpoch, head.header().epoch()), true)
-        : archive.createReceipt(ledgerIndex, head, knownEpoch);
   }
 
   private ApiResponse submitWithdrawal(ApiRequest request) {

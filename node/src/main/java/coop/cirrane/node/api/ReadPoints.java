@@ -8,7 +8,7 @@ import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
 
 /** Selects the height at which a request is answered. Thread-safe. */
-record ReadPoints(LedgerArchive archive, ReplicaGateway gateway) {
+record ReadPoints(LedgerArchive archive, LedgerGateway gateway) {
   static final String PARAMETER = "at_height";
 
   /** Returns the block that the request names, or else the latest one after a read barrier. */

@@ -18,11 +18,11 @@ final class RecentHeads {
   private static final long REQUEST_INTERVAL_MS = 500;
 
   private final LedgerArchive archive;
-  private final ReplicaGateway gateway;
-  private final NodeMonitor monitor;
+  private final LedgerGateway gateway;
+  private final LedgerMonitor monitor;
   private final RateLimiter requestRate = RateLimiter.create(1_000.0 / REQUEST_INTERVAL_MS);
 
-  RecentHeads(LedgerArchive archive, ReplicaGateway gateway, NodeMonitor monitor) {
+  RecentHeads(LedgerArchive archive, LedgerGateway gateway, LedgerMonitor monitor) {
     this.archive = archive;
     this.gateway = gateway;
     this.monitor = monitor;
@@ -59,12 +59,7 @@ final class RecentHeads {
         return false;
       }
       if (requestRate.tryAcquire()) {
-        var _ =
-            gateway.call(
-                replica -> {
-                  replica.requestEmptyBlock();
-                  return true;
-                });
+        gateway.requestEmptyBlock();
       }
       var _ = monitor.awaitCondition(isReached, REQUEST_INTERVAL_MS);
     }

@@ -13,10 +13,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** The API's calls into the replica. No task that it runs on the replica thread is slow. */
-public final class ReplicaGateway {
+public final class ReplicaGateway extends LedgerGateway {
   /** Longer than a failing read barrier takes. */
   public static final long CALL_TIMEOUT_MS = 5_000;
 
@@ -25,22 +24,8 @@ public final class ReplicaGateway {
   /** Keeps a burst of queries from queueing ahead of consensus messages. */
   private final Semaphore readPermit = new Semaphore(1, true);
 
-  private final QueryExecutor queries = new QueryExecutor();
-
   ReplicaGateway(NodeAccess node) {
     this.node = node;
-  }
-
-  QueryExecutor getQueries() {
-    return queries;
-  }
-
-  /**
-   * Runs {@code query}, which loads history and builds a response, within the budget of all
-   * readers. It must not wait for a barrier or for the replica.
-   */
-  public <T> T runQuery(ApiRequest request, Supplier<T> query) throws InterruptedException {
-    return queries.runOrRefuse(request, query);
   }
 
   /** Runs {@code task} on the replica thread. Its exception fails only the result. */
@@ -62,7 +47,7 @@ public final class ReplicaGateway {
     return result.orTimeout(CALL_TIMEOUT_MS, TimeUnit.MILLISECONDS);
   }
 
-  /** Reads the finalized state on the replica thread. The caller decides on a barrier. */
+  @Override
   public <T> T readState(Function<LedgerState, T> read) {
     return readReplica(_ -> read.apply(node.ledger().getFinalizedState()));
   }
@@ -76,7 +61,7 @@ public final class ReplicaGateway {
     }
   }
 
-  /** The ledger's time and the clock fault are current only after a barrier. */
+  @Override
   public PresentTime readPresentTime() {
     return readReplica(
         replica ->
@@ -90,8 +75,19 @@ public final class ReplicaGateway {
    * Blocks until this node holds every commit that a client saw before the call. Otherwise it
    * throws an exception that a route reports as status 503, with the reachable weight.
    */
+  @Override
   public void awaitBarrier() {
     startBarrier().join();
+  }
+
+  @Override
+  public void requestEmptyBlock() {
+    var _ =
+        call(
+            replica -> {
+              replica.requestEmptyBlock();
+              return true;
+            });
   }
 
   CompletableFuture<Void> startBarrier() {

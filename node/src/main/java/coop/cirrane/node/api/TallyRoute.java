@@ -22,7 +22,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** The route that returns the ballots on a proposal, open or decided. */
-record TallyRoute(LedgerArchive archive, ReplicaGateway gateway) {
+record TallyRoute(LedgerArchive archive, LedgerGateway gateway) {
   void register(Router router) {
     router.addPublicRoute(
         "GET",
@@ -61,7 +61,7 @@ record TallyRoute(LedgerArchive archive, ReplicaGateway gateway) {
         archive
             .findDecisionIndex(proposalId)
             .orElseThrow(
-                () -> ProposalRoutes.createAbsenceError(archive, describeAbsence(proposalId)));
+                () -> ReceiptRoute.createAbsenceError(archive, describeAbsence(proposalId)));
     Entry entry = archive.readEntries(ledgerIndex, 1).getFirst();
     Entry.Decision decision = (Entry.Decision) entry.content();
     if (ledgerIndex >= point.ledgerSize()) {

@@ -29,14 +29,14 @@ final class ValueProofRoutes {
   private static final int MAX_SCHEDULE_BYTES = 1 << 20;
 
   private final LedgerArchive archive;
-  private final ReplicaGateway gateway;
+  private final LedgerGateway gateway;
   private final RecentHeads heads;
   private final PinnedViews views = new PinnedViews();
 
   /** A response, and the states of its keys at the head's time or at the requested one. */
   private record Proved(Object body, List<ValueAnswer.KeyState> states) {}
 
-  ValueProofRoutes(LedgerArchive archive, ReplicaGateway gateway, NodeMonitor monitor) {
+  ValueProofRoutes(LedgerArchive archive, LedgerGateway gateway, LedgerMonitor monitor) {
     this.archive = archive;
     this.gateway = gateway;
     heads = new RecentHeads(archive, gateway, monitor);

@@ -26,9 +26,9 @@ import java.util.Optional;
 /** The routes that report the values of keys. {@link ValueProofRoutes} proves them. */
 final class ValueRoutes {
   private final LedgerArchive archive;
-  private final ReplicaGateway gateway;
+  private final LedgerGateway gateway;
 
-  ValueRoutes(LedgerArchive archive, ReplicaGateway gateway) {
+  ValueRoutes(LedgerArchive archive, LedgerGateway gateway) {
     this.archive = archive;
     this.gateway = gateway;
   }

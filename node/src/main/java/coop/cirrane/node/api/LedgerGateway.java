@@ -1,0 +1,34 @@
+package coop.cirrane.node.api;
+
+import coop.cirrane.ledger.LedgerState;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** The read routes' access to the state, which the thread that executes blocks owns. */
+public abstract class LedgerGateway {
+  private final QueryExecutor queries = new QueryExecutor();
+
+  QueryExecutor getQueries() {
+    return queries;
+  }
+
+  /**
+   * Runs {@code query}, which loads history and builds a response, within the budget of all
+   * readers. It must not wait for a barrier or for the replica.
+   */
+  public <T> T runQuery(ApiRequest request, Supplier<T> query) throws InterruptedException {
+    return queries.runOrRefuse(request, query);
+  }
+
+  /** Reads the finalized state between two blocks. The caller decides on a barrier. */
+  public abstract <T> T readState(Function<LedgerState, T> read);
+
+  /** The ledger's time and the clock fault are current only after a barrier. */
+  public abstract PresentTime readPresentTime();
+
+  /** Blocks until the ledger is current, or throws an exception that a route reports as 503. */
+  public abstract void awaitBarrier();
+
+  /** Asks an idle ledger for a block, without waiting for it. */
+  public abstract void requestEmptyBlock();
+}
