@@ -199,6 +199,7 @@ final class BlockEffects {
         pages.listVotedPages(),
         counter.getSkippingRecords(),
         counter.getBallotCount(),
+        pages.countLateBallots(),
         counter.getLoad(),
         Collections.unmodifiableList(entries.nodes),
         Collections.unmodifiableList(headerLog.nodes),

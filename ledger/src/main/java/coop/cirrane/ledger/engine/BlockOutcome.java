@@ -23,6 +23,7 @@ import java.util.List;
  * @param votedPages the pages on which the block records a ballot, by number
  * @param skippingRecords those of its records that may have a ballot past its deadline
  * @param ballotCount the ballots that it records
+ * @param lateBallotCount those of them on proposals that an earlier block has decided
  * @param load that of the pages of its inputs: about the memory that it holds until it is final
  * @param headerLogNodes the subtrees of the header log that it completes, in post-order
  */
@@ -36,6 +37,7 @@ public record BlockOutcome(
     List<PageLayout> votedPages,
     List<RangeRecord> skippingRecords,
     long ballotCount,
+    long lateBallotCount,
     long load,
     List<MerkleNode> merkleNodes,
     List<MerkleNode> headerLogNodes,
@@ -58,6 +60,7 @@ public record BlockOutcome(
         votedPages,
         skippingRecords,
         ballotCount,
+        lateBallotCount,
         load,
         merkleNodes,
         headerLogNodes,

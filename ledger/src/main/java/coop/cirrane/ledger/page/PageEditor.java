@@ -38,6 +38,7 @@ public final class PageEditor implements PageView {
   boolean hasRetiredBallots;
 
   boolean isUsed;
+  int lateBallotCount;
 
   private final PageTable table;
   private final boolean isHot;
@@ -216,6 +217,7 @@ public final class PageEditor implements PageView {
         current = getOwnedTally();
         current.addBallots(nodeIndex, word, added);
         addedCount += Long.bitCount(markBallots(added));
+        lateBallotCount += Long.bitCount(markBallots(added) & ~openMarks[word]);
         needsTurn |= selectChoices(added, openMarks[word]) != 0;
       }
     }

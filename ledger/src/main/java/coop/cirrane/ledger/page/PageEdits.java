@@ -101,6 +101,11 @@ public final class PageEdits {
     return editors.stream().filter(page -> page.hasNewBallots).map(PageEditor::layout).toList();
   }
 
+  /** Returns how many of this block's ballots are on proposals that its parent has decided. */
+  public long countLateBallots() {
+    return editors.stream().mapToLong(page -> page.lateBallotCount).sum();
+  }
+
   /** Opens the page of this block, and returns its terms. */
   public BatchTerms openPage(Overlay overlay, long firstNumber, List<SignedProposal> proposals) {
     BatchTerms terms = BatchTerms.create(proposals);

@@ -20,9 +20,6 @@ import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.merkle.MerkleHashes;
-import coop.cirrane.core.range.ChoiceWords;
-import coop.cirrane.core.range.RangeChoices;
-import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.receipt.VerificationException;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.Batch;
@@ -30,16 +27,11 @@ import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.InvalidBlockException;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.archive.ArchivedBlock;
-import coop.cirrane.ledger.engine.EngineState;
+import coop.cirrane.ledger.engine.BlockOutcome;
 import coop.cirrane.ledger.execution.StateMachine;
-import coop.cirrane.ledger.page.PageLayout;
-import coop.cirrane.ledger.page.PageView;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -209,8 +201,9 @@ public final class Auditor implements Closeable {
     Epoch epoch = executed.epoch();
     ArchivedBlock expected = ArchivedBlock.create(executed, head);
     onExecuted.accept(executed, expected);
-    if (ledger.getFinalizedState() instanceof EngineState parent) {
-      countRecords(parent, expected.listRecords());
+    if (executed instanceof BlockOutcome outcome) {
+      ballotCount += outcome.ballotCount();
+      lateBallotCount += outcome.lateBallotCount();
     } else if (!block.hasParts()) {
       countBallots(block.getBody());
     }
@@ -279,47 +272,6 @@ public final class Auditor implements Closeable {
       leaf.choices()
           .forEachBallot(
               (position, _) -> lateBallotCount += batch.isDecided(position) ? signerCount : 0);
-    }
-  }
-
-  /** Like {@link #countBallots}, it counts the choices on the pages of the block's parent state. */
-  private void countRecords(EngineState parent, List<RangeRecord> records) {
-    Map<Long, WordMarks> marksByWordIndex = new HashMap<>();
-    for (RangeRecord record : records) {
-      long signerCount = record.attestation().listNodeIndexes(parent.epoch().snapshot()).length;
-      RangeChoices choices = record.choices();
-      for (int index = 0; index < choices.wordCount(); index++) {
-        WordMarks marks =
-            marksByWordIndex.computeIfAbsent(
-                choices.getWordIndex(index), wordIndex -> WordMarks.load(parent, wordIndex));
-        long ballots = ChoiceWords.markBallots(choices.getWord(index));
-        ballotCount += signerCount * Long.bitCount(ballots & marks.held);
-        lateBallotCount += signerCount * Long.bitCount(ballots & marks.decided);
-      }
-    }
-  }
-
-  /** The numbers of a word that have a page, and those of them that have an outcome. */
-  private record WordMarks(long held, long decided) {
-    static WordMarks load(EngineState state, long wordIndex) {
-      long held = 0;
-      long decided = 0;
-      long endNumber = (wordIndex + 1) * ChoiceWords.NUMBERS_PER_WORD;
-      for (long number = wordIndex * ChoiceWords.NUMBERS_PER_WORD; number < endNumber; ) {
-        PageView page = state.findPage(number).orElse(null);
-        if (page == null) {
-          break;
-        }
-        PageLayout layout = page.layout();
-        for (number = Math.max(number, layout.firstNumber());
-            number < endNumber && number <= layout.lastNumber();
-            number++) {
-          held |= ChoiceWords.getMark(number);
-          decided |=
-              page.isOpen((int) (number - layout.firstNumber())) ? 0 : ChoiceWords.getMark(number);
-        }
-      }
-      return new WordMarks(held, decided);
     }
   }
 

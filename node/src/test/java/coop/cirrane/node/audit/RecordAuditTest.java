@@ -75,6 +75,24 @@ class RecordAuditTest {
   }
 
   @Test
+  void countsNoRepeatedContradictingOrExpiredBallot() throws IOException {
+    RandomLedger ledger = RandomLedger.create(24, 0);
+    EngineChain chain = ledger.getChain();
+    long number =
+        chain.openProposals(
+            chain.createPlainProposal(60_000),
+            chain.createPlainProposal(60_000),
+            chain.createPlainProposal(5_000));
+    chain.vote(number, "y--", 0, 1, 2, 3, 4);
+    chain.vote(number, "yy-", 0);
+    chain.vote(number, "ny-", 1);
+    chain.advanceTime(6_000);
+    chain.vote(number, "y-y", 5);
+    Auditor.Report report = auditDirectory(ledger.getNetwork(), createBackup(ledger));
+    assertEquals(List.of(8L, 1L), List.of(report.ballotCount(), report.lateBallotCount()));
+  }
+
+  @Test
   void countsLateBallotsAndRefusesAFalseRecord() throws IOException {
     RandomLedger ledger = RandomLedger.create(23, 0);
     EngineChain chain = ledger.getChain();
