@@ -17,6 +17,7 @@ import coop.cirrane.simulation.cluster.SimulatedKeys;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -75,6 +76,23 @@ class CastingRestartTest extends CastingClusterTest {
     proposals.addAll(openPages(1, 1, LIFETIME));
     cluster.getNetwork().heal();
     assertRecorded(Choice.NO, node, proposals);
+  }
+
+  /** A late manual vote and a postponed page both need this lookup before they have a choice. */
+  @Test
+  void aLookupOfBlankPositionsGetsANewFenceOnAnIdleLedger() {
+    startCluster(7);
+    SimulatedNode node = cluster.getNode(6);
+    setChoice(Choice.BLANK, 6);
+    openPages(1, 1, LIFETIME);
+    advanceSeconds(5);
+    node.getProcess().restartBallotSigner();
+    List<Optional<BitSet>> results = new ArrayList<>();
+    for (int count = 0; count < 2; count++) {
+      node.execute(replica -> replica.findBlankPositions(0, results::add));
+      advanceSeconds(5);
+    }
+    assertEquals(List.of(Optional.empty(), Optional.of(BitSet.valueOf(new long[] {1}))), results);
   }
 
   @Test

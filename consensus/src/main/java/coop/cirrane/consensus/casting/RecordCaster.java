@@ -32,7 +32,9 @@ public final class RecordCaster {
         new ChoiceCollector(choices, fence, RecordCaster.this::getEpoch);
     final RecordSigner signer =
         new RecordSigner(choices, records, fence, RecordCaster.this::getEpoch);
-    boolean hasFenced;
+
+    /** Whether the voter has had no fence yet, or a lookup has failed for lack of one. */
+    boolean isFenceRequired = true;
 
     VoterBallots(int voterNumber, long keyHeight) {
       this.voterNumber = voterNumber;
@@ -94,10 +96,18 @@ public final class RecordCaster {
 
   /** See {@code Replica.findBlankPositions}. */
   public void findBlankPositions(long number, Consumer<Optional<BitSet>> onResult) {
-    if (ballots != null && fence.isConfirmed() && getEpoch().context().isOpen()) {
-      ballots.collector.findBlankPositions(number, onResult);
+    VoterBallots current = ballots;
+    Consumer<Optional<BitSet>> onLookup =
+        positions -> {
+          if (current != null) {
+            current.isFenceRequired |= !fence.isConfirmed();
+          }
+          onResult.accept(positions);
+        };
+    if (current != null && fence.isConfirmed() && getEpoch().context().isOpen()) {
+      current.collector.findBlankPositions(number, onLookup);
     } else {
-      onResult.accept(Optional.empty());
+      onLookup.accept(Optional.empty());
     }
   }
 
@@ -125,7 +135,7 @@ public final class RecordCaster {
   public boolean needsFence() {
     return ballots != null
         && !fence.isConfirmed()
-        && (!ballots.hasFenced
+        && (ballots.isFenceRequired
             || ballots.collector.hasUnvisitedPages()
             || ballots.choices.getByteCount() > 0);
   }
@@ -143,7 +153,7 @@ public final class RecordCaster {
       }
       return;
     }
-    ballots.hasFenced = true;
+    ballots.isFenceRequired = false;
     EngineState tip = current.getTipState();
     if (fence.isLatestIn(tip)) {
       for (PendingBlock pending : current.tree().getExecutedPath(tip.blockHash())) {
