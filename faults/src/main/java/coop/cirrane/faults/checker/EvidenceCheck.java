@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class EvidenceCheck {
   private record Charge(String nodeId, long epoch, OffenseKind kind) {}
 
+  private record Contradiction(String nodeId, long epoch, long proposalNumber) {}
+
   private EvidenceCheck() {}
 
   static void checkOffenses(
@@ -30,13 +32,13 @@ final class EvidenceCheck {
         .listEvents(Event.DoubleSign.class)
         .forEach(sign -> committed.add(new Charge(sign.nodeId(), sign.epoch(), sign.kind())));
     Set<String> faultyIds = history.computeFaultyIds();
-    Set<Charge> contradicted = new HashSet<>();
+    Set<Contradiction> contradicted = new HashSet<>();
     history
         .listEvents(Event.ChangedChoice.class)
         .forEach(
             change ->
                 contradicted.add(
-                    new Charge(change.nodeId(), change.epoch(), OffenseKind.CONFLICTING_BALLOTS)));
+                    new Contradiction(change.nodeId(), change.epoch(), change.proposalNumber())));
     Set<Charge> recorded = new HashSet<>();
     for (Event.FinalEntry item : ledger.items) {
       if (item.entry().content() instanceof Entry.Offense offense) {
@@ -55,8 +57,10 @@ final class EvidenceCheck {
             offense);
         violations.check(
             isProven(proven, item, ledger)
-                && (!(item.evidence() instanceof Evidence.OfContradiction)
-                    || contradicted.contains(proven)),
+                && (!(item.evidence() instanceof Evidence.OfContradiction contradiction)
+                    || contradicted.contains(
+                        new Contradiction(
+                            proven.nodeId, proven.epoch, contradiction.proposalNumber()))),
             Promise.OFFENSES_PROVEN,
             "entry %s has no valid evidence for %s",
             item.entry().index(),

@@ -10,6 +10,7 @@ import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.faults.history.Answer;
 import coop.cirrane.faults.history.Event;
+import coop.cirrane.faults.history.ExpectedChoices;
 import coop.cirrane.faults.history.History;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -40,6 +41,12 @@ final class ExpiryCheck {
   static boolean isExpired(Event.FinalEntry item) {
     return item.entry().content() instanceof Entry.Decision decision
         && decision.outcome() == Outcome.EXPIRED;
+  }
+
+  static int getMarginSeconds(Proposal proposal) {
+    return ExpectedChoices.isDelayed(proposal)
+        ? MIN_DELAYED_LIFETIME_SECONDS
+        : MIN_LIFETIME_SECONDS;
   }
 
   static void checkExpiries(History history, FinalLedger ledger, Violations violations) {
@@ -75,11 +82,7 @@ final class ExpiryCheck {
     expiries.forEach(
         (decided, lifetime) -> {
           Proposal proposal = getProposal(decided, ledger);
-          int marginSeconds =
-              ExpectedChoices.isDelayed(proposal)
-                  ? MIN_DELAYED_LIFETIME_SECONDS
-                  : MIN_LIFETIME_SECONDS;
-          if (lifetime.lastSecond - lifetime.firstSecond < marginSeconds) {
+          if (lifetime.lastSecond - lifetime.firstSecond < getMarginSeconds(proposal)) {
             return;
           }
           Set<String> missingIds =

@@ -42,6 +42,7 @@ public final class HistoryChecker {
       new FreshnessCheck(ledger, heads).checkReplies(history, violations);
       new WeightCheck(history, ledger, violations).checkAll(heads);
       ExpiryCheck.checkExpiries(history, ledger, violations);
+      counts.putAll(new BallotCheck(history, ledger, violations).checkAll());
       var lostJournals = new LostJournals(history, ledger);
       EvidenceCheck.checkOffenses(history, ledger, lostJournals, violations);
       checkChoices(history, lostJournals, violations);

@@ -3,6 +3,7 @@ package coop.cirrane.faults.checker;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.faults.history.Event;
+import coop.cirrane.faults.history.ExpectedChoices;
 import coop.cirrane.faults.history.History;
 import java.util.List;
 import java.util.Map;

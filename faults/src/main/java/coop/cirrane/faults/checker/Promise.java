@@ -12,7 +12,7 @@ public enum Promise {
   OFFENSES_PROVEN,
   /** No outcome rests on less weight than its threshold, or on ballots that were not cast. */
   THRESHOLDS_MET,
-  /** No proposal expires without the ballot of a node that voted throughout its lifetime. */
+  /** The chain records each ballot that an honest node had time to cast, also after the outcome. */
   NO_LOST_BALLOTS,
   DECIDED_ONCE,
   /** The chain holds one choice of an honest node on a proposal, over all epochs. */

@@ -16,6 +16,7 @@ import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.faults.history.Answer;
 import coop.cirrane.faults.history.Event;
+import coop.cirrane.faults.history.ExpectedChoices;
 import coop.cirrane.faults.history.History;
 import java.util.Collections;
 import java.util.HashMap;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,11 +35,11 @@ import org.jspecify.annotations.Nullable;
 record WeightCheck(History history, FinalLedger ledger, Violations violations) {
   void checkAll(Map<Digest, Head> heads) {
     checkEpochs();
-    Map<Digest, List<String>> timelyIdsByProposal = new HashMap<>();
+    Map<Digest, Event.RecordedBallots> ballotsByProposal = new HashMap<>();
     history
-        .listEvents(Event.RecordedVoters.class)
-        .forEach(voters -> timelyIdsByProposal.put(voters.proposalId(), voters.nodeIds()));
-    ledger.items.forEach(item -> checkThreshold(item, timelyIdsByProposal));
+        .listEvents(Event.RecordedBallots.class)
+        .forEach(ballots -> ballotsByProposal.put(ballots.proposalId(), ballots));
+    ledger.items.forEach(item -> checkThreshold(item, ballotsByProposal));
     Set<String> faultyIds = history.computeFaultyIds();
     Map<Digest, Long> submitTimesNs = history.computeSubmitTimesNs();
     List<Event.Outage> outages = history.listEvents(Event.Outage.class);
@@ -49,7 +51,7 @@ record WeightCheck(History history, FinalLedger ledger, Violations violations) {
             return; // ChainCheck reports it.
           }
           checkBallots(
-              decided, faultyIds, expectedChoices, timelyIdsByProposal.get(decided.proposalId()));
+              decided, faultyIds, expectedChoices, ballotsByProposal.get(decided.proposalId()));
           long submitTimeNs = submitTimesNs.getOrDefault(decided.proposalId(), Long.MIN_VALUE);
           for (Event.Outage outage : outages) {
             if (outage.startNs() < submitTimeNs && reply.endNs() < outage.endNs()) {
@@ -152,7 +154,7 @@ record WeightCheck(History history, FinalLedger ledger, Violations violations) {
   }
 
   private void checkThreshold(
-      Event.FinalEntry item, Map<Digest, List<String>> timelyIdsByProposal) {
+      Event.FinalEntry item, Map<Digest, Event.RecordedBallots> ballotsByProposal) {
     Optional<Epoch> epoch = ledger.findEpoch(ledger.getWeightEpoch(item));
     Proposal proposal = item.proposal();
     if (!(item.entry().content() instanceof Entry.Decision decision)
@@ -168,42 +170,63 @@ record WeightCheck(History history, FinalLedger ledger, Violations violations) {
                     change -> epoch.get().findType(change.type()).orElseThrow().thresholdPercent())
                 .max()
                 .orElseThrow();
+    boolean isApproved = 100 * decision.yesWeight() >= scaledThreshold;
+    boolean isRejected =
+        100 * (totalWeight - decision.noWeight() - decision.abstainWeight()) < scaledThreshold;
     boolean isJustified =
         switch (decision.outcome()) {
-          case PASSED, SUPERSEDED -> 100 * decision.yesWeight() >= scaledThreshold;
-          case REJECTED ->
-              100 * (totalWeight - decision.noWeight() - decision.abstainWeight())
-                  < scaledThreshold;
-          case EXPIRED -> item.entry().timestampMs() > proposal.deadlineMs();
+          case PASSED, SUPERSEDED -> isApproved;
+          case REJECTED -> isRejected;
+          case EXPIRED ->
+              item.entry().timestampMs() > proposal.deadlineMs() && !isApproved && !isRejected;
           case WITHDRAWN -> false; // The recorder withdraws nothing.
         };
-    boolean isLate =
-        !epoch.get().isVersion1()
-            && decision.outcome() != Outcome.EXPIRED
-            && item.entry().timestampMs() > proposal.deadlineMs()
-            && sumWeights(
-                    epoch.get().snapshot(),
-                    timelyIdsByProposal.getOrDefault(decision.proposalId(), List.of()))
-                < decision.yesWeight() + decision.noWeight() + decision.abstainWeight();
+    if (isAfterDeadline(item)) {
+      Snapshot snapshot = epoch.get().snapshot();
+      String choices = listTimelyChoices(snapshot, ballotsByProposal.get(decision.proposalId()));
+      isJustified &=
+          sumWeights(snapshot, choices, 'y') == decision.yesWeight()
+              && sumWeights(snapshot, choices, 'n') == decision.noWeight()
+              && sumWeights(snapshot, choices, 'a') == decision.abstainWeight();
+    }
     violations.check(
-        isJustified && !isLate,
+        isJustified,
         Promise.THRESHOLDS_MET,
         "the outcome is not justified at total weight %s: %s",
         totalWeight,
         item);
   }
 
-  private static long sumWeights(Snapshot snapshot, List<String> nodeIds) {
-    Map<String, Integer> weights = getWeights(snapshot);
-    return nodeIds.stream().mapToLong(nodeId -> weights.getOrDefault(nodeId, 0)).sum();
+  /** Such an entry must count exactly the ballots that were valid at the deadline. */
+  private static boolean isAfterDeadline(Event.FinalEntry item) {
+    return item.entry().content() instanceof Entry.Decision decision
+        && decision.count().isPresent()
+        && item.proposal() != null
+        && item.entry().timestampMs() > item.proposal().deadlineMs();
   }
 
-  /** {@code timelyIds} is null unless the entry is after the deadline. */
+  /** Returns one character per node index. */
+  private static String listTimelyChoices(
+      Snapshot snapshot, Event.@Nullable RecordedBallots ballots) {
+    StringBuilder choices = new StringBuilder();
+    for (int index = 0; index < snapshot.nodeCount(); index++) {
+      choices.append(ballots == null ? '-' : ballots.getSymbol(snapshot.getVoterNumber(index)));
+    }
+    return choices.toString();
+  }
+
+  private static long sumWeights(Snapshot snapshot, String choices, char symbol) {
+    return IntStream.range(0, snapshot.nodeCount())
+        .filter(index -> choices.charAt(index) == symbol)
+        .mapToLong(snapshot::getWeight)
+        .sum();
+  }
+
   private void checkBallots(
       Answer.Decided decided,
       Set<String> faultyIds,
       ExpectedChoices expectedChoices,
-      @Nullable List<String> timelyIds) {
+      Event.@Nullable RecordedBallots ballots) {
     Event.FinalEntry item = ledger.getItem(decided.ledgerIndex());
     Snapshot snapshot =
         ledger.findEpoch(ledger.getWeightEpoch(item)).map(Epoch::snapshot).orElse(null);
@@ -228,13 +251,13 @@ record WeightCheck(History history, FinalLedger ledger, Violations violations) {
           "%s counts a ballot that %s did not cast",
           decided,
           node.nodeId());
-      violations.check(
-          choice == '-' || timelyIds == null || timelyIds.contains(node.nodeId()),
-          Promise.THRESHOLDS_MET,
-          "%s counts a ballot of %s that no block recorded by the deadline",
-          decided,
-          node.nodeId());
     }
+    violations.check(
+        !isAfterDeadline(item) || decided.choices().equals(listTimelyChoices(snapshot, ballots)),
+        Promise.THRESHOLDS_MET,
+        "%s does not count the ballots that were valid at the deadline: %s",
+        decided,
+        String.valueOf(ballots));
     violations.check(
         decided.choices().length() == snapshot.nodeCount()
             && yesWeight == decision.yesWeight()

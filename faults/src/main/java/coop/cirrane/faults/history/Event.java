@@ -92,14 +92,42 @@ public sealed interface Event {
    *
    * @param epoch that of the later ballot's block
    */
-  record ChangedChoice(String nodeId, Digest proposalId, long epoch, Choice first, Choice later)
+  record ChangedChoice(
+      String nodeId, Digest proposalId, long proposalNumber, long epoch, Choice first, Choice later)
       implements Event {}
 
   /**
-   * The nodes whose ballots a block recorded by the deadline, on a proposal that a later block
-   * decided.
+   * The ballots that blocks recorded by a proposal's deadline, and that no key change has voided.
+   *
+   * @param epoch that of the opening block
+   * @param choices one character per voter number; a voter beyond its end has no ballot
    */
-  record RecordedVoters(Digest proposalId, List<String> nodeIds) implements Event {}
+  record RecordedBallots(Digest proposalId, long epoch, long openedMs, String choices)
+      implements Event {
+    public static char toSymbol(Choice choice) {
+      return switch (choice) {
+        case BLANK -> '-';
+        case YES -> 'y';
+        case NO -> 'n';
+        case ABSTAIN -> 'a';
+      };
+    }
+
+    public char getSymbol(int voterNumber) {
+      return voterNumber < choices.length() ? choices.charAt(voterNumber) : '-';
+    }
+  }
+
+  /**
+   * The nodes that got a ballot recorded within 2 s of an opening in this second.
+   *
+   * @param second block time, since the Unix epoch
+   */
+  record PromptVoters(long second, List<String> nodeIds) implements Event {}
+
+  /** A node's answer that its operator need not repeat a vote. */
+  record ManualVote(long startNs, String nodeId, Digest proposalId, String result)
+      implements Event {}
 
   /** How many ballots of the chain repeated an earlier one of their node. */
   record ComparedBallots(long count) implements Event {}

@@ -4,10 +4,8 @@ import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.ClientContext;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.api.ApiLimits;
-import coop.cirrane.core.block.Block;
-import coop.cirrane.core.block.Head;
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Entry;
-import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.NodeInfo;
@@ -20,10 +18,12 @@ import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.faults.history.Answer;
 import coop.cirrane.faults.history.Event;
+import coop.cirrane.faults.history.ExpectedChoices;
 import coop.cirrane.faults.history.HistoryWriter;
 import coop.cirrane.testbed.devnet.Devnet;
 import coop.cirrane.testbed.devnet.DevnetNode;
 import coop.cirrane.testbed.votes.DelayedPattern;
+import coop.cirrane.testbed.votes.DevnetPolicy;
 import coop.cirrane.testbed.votes.DevnetTypes;
 import coop.cirrane.testbed.votes.VotePattern;
 import java.io.IOException;
@@ -40,6 +40,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Puts a network under load, and records every request and reply in one history. */
 public final class Recorder implements AutoCloseable {
@@ -55,6 +56,14 @@ public final class Recorder implements AutoCloseable {
   private static final Duration DEADLINE_RACE_INTERVAL = Duration.ofMillis(100);
   private static final int MAX_RACE_DEADLINE_MS = 300;
 
+  /** The yes weight that lets a proposal pass through weight changes and lost manual votes. */
+  private static final int MIN_LONG_LIVED_YES_PERCENT = 85;
+
+  private static final int MAX_OPERATOR_DELAY_MS = 8_000;
+
+  /** How long a stored manual vote may take to reach a block, once all faults have ended. */
+  private static final Duration MANUAL_BALLOT_TIMEOUT = Duration.ofSeconds(15);
+
   private final Devnet devnet;
   private final HistoryWriter history;
   private final ClientContext context;
@@ -67,6 +76,8 @@ public final class Recorder implements AutoCloseable {
   private final SplittableRandom random;
   private final List<Thread> generators = new ArrayList<>();
   private final List<DoubleSigner> doubleSigners = new ArrayList<>();
+  private final ExpectedChoices expectedChoices;
+  private @Nullable Operators operators;
 
   /** Starts the reads. {@code readNodes} are the honest nodes. */
   public Recorder(
@@ -75,6 +86,7 @@ public final class Recorder implements AutoCloseable {
     this.devnet = devnet;
     this.seed = seed;
     Genesis genesis = devnet.readGenesis();
+    expectedChoices = new ExpectedChoices(genesis);
     random = new SplittableRandom(seed);
     history = new HistoryWriter(historyFile, genesis);
     nodes = new CopyOnWriteArrayList<>(readNodes);
@@ -128,6 +140,63 @@ public final class Recorder implements AutoCloseable {
                   DELAYED_DEADLINE,
                   source));
         });
+  }
+
+  /** Starts arrivals of proposals that webhooks answer, with a deadline beyond the run. */
+  public void startLongLivedDelayedProposals(double proposalsPerSecond) {
+    startArrivals(
+        proposalsPerSecond,
+        new SplittableRandom(seed + 3),
+        source ->
+            submitter.submitProposal(
+                signPassingProposal(VotePattern.DELAYED.getKeyPrefix(), source)));
+  }
+
+  /** Starts arrivals of proposals on which each operator votes, before or after the outcome. */
+  public void startManualProposals(double proposalsPerSecond) throws IOException {
+    List<DevnetNode> votingNodes = List.copyOf(nodes);
+    var started =
+        new Operators(devnet.getGenesisFile().resolveSibling("nodes"), votingNodes, history);
+    operators = started;
+    Snapshot snapshot = getLatestEpoch().snapshot();
+    startArrivals(
+        proposalsPerSecond,
+        new SplittableRandom(seed + 4),
+        source -> {
+          SignedProposal signed = signPassingProposal(DevnetPolicy.BACKLOG_KEY_PREFIX, source);
+          submitter.submitProposal(signed);
+          for (DevnetNode node : votingNodes) {
+            started.scheduleVote(
+                node.nodeId(),
+                signed.id(),
+                getChoice(snapshot.getNode(snapshot.indexOf(node.nodeId())), signed),
+                Duration.ofMillis(source.nextInt(MAX_OPERATOR_DELAY_MS)));
+          }
+        });
+  }
+
+  private SignedProposal signPassingProposal(String keyPrefix, RandomGenerator source) {
+    Snapshot snapshot = context.getVerifier().genesis().snapshot();
+    while (true) {
+      SignedProposal signed =
+          submitter.signProposal(
+              ProposalType.DISPATCH_RULE,
+              keyPrefix + Submitter.drawSkewed(KEY_COUNT, source),
+              Long.toString(source.nextLong()),
+              source);
+      long yesWeight =
+          snapshot.nodes().stream()
+              .filter(node -> getChoice(node, signed) == Choice.YES)
+              .mapToLong(NodeInfo::weight)
+              .sum();
+      if (100 * yesWeight >= MIN_LONG_LIVED_YES_PERCENT * snapshot.totalWeight()) {
+        return signed;
+      }
+    }
+  }
+
+  private Choice getChoice(NodeInfo node, SignedProposal signed) {
+    return expectedChoices.getChoice(node, signed.id(), signed.proposal());
   }
 
   /** Calls {@code submitProposal} open loop, at the times of a Poisson process. */
@@ -308,6 +377,9 @@ public final class Recorder implements AutoCloseable {
     }
     submitter.close();
     reads.stop();
+    BallotReplay replay = new BallotReplay();
+    ChainReader chain = new ChainReader(client, context.getVerifier().genesis(), replay);
+    awaitBallots(chain, replay, timeout);
     Set<DevnetNode> remaining = ConcurrentHashMap.newKeySet();
     remaining.addAll(nodes);
     Polling.pollUntil(
@@ -341,44 +413,29 @@ public final class Recorder implements AutoCloseable {
                   items.stream()
                       .filter(item -> item.entry().content() instanceof Entry.EpochChange)
                       .count();
-              ChoiceComparator comparator = compareChoices(timeout);
-              comparator.listEvents().forEach(history::append);
-              appendVoters(items, comparator);
+              chain.readToHead(timeout);
+              replay.listEvents().forEach(history::append);
               history.append(new Event.End(client.getTransitions(epoch, timeout).join()));
             });
   }
 
-  /** A receipt does not show when its ballots were recorded, which a late entry needs. */
-  private void appendVoters(List<Event.FinalEntry> items, ChoiceComparator comparator) {
-    for (Event.FinalEntry item : items) {
-      if (item.entry().content() instanceof Entry.Decision decision
-          && decision.outcome() != Outcome.EXPIRED
-          && item.proposal() != null
-          && item.entry().timestampMs() > item.proposal().deadlineMs()) {
-        decision
-            .count()
-            .flatMap(count -> comparator.findTimelyVoters(count.proposalNumber()))
-            .ifPresent(history::append);
-      }
+  /** Waits until the chain holds the ballots that the nodes still owe after the outcomes. */
+  private void awaitBallots(ChainReader chain, BallotReplay replay, Duration timeout)
+      throws InterruptedException {
+    List<String> nodeIds = nodes.stream().map(DevnetNode::nodeId).toList();
+    Operators startedOperators = operators;
+    Polling.pollUntil(
+        timeout,
+        () ->
+            (startedOperators == null || startedOperators.countPendingVotes() == 0)
+                && chain.tryReadToHead(timeout)
+                && replay.countMissingBallots(nodeIds, expectedChoices) == 0);
+    history.appendNote(
+        replay.countMissingBallots(nodeIds, expectedChoices) + " automatic ballots are missing");
+    if (startedOperators != null) {
+      startedOperators.close();
+      Thread.sleep(MANUAL_BALLOT_TIMEOUT);
     }
-  }
-
-  /** Reads all blocks up to the latest head. */
-  private ChoiceComparator compareChoices(Duration timeout) {
-    Head head = client.getHead(timeout).join().head();
-    ChoiceComparator comparator = new ChoiceComparator();
-    Epoch epoch = Epoch.createFirst(context.getVerifier().genesis());
-    for (long height = 1; head != null && height <= head.header().height(); ) {
-      List<Block> blocks = client.getBlocks(height, epoch, timeout).join().blocks();
-      for (Block block : blocks) {
-        comparator.addBlock(epoch.snapshot(), block);
-      }
-      height += blocks.size();
-      if (blocks.getLast().header().closesEpoch()) {
-        epoch = client.getEpoch(epoch.number() + 1, timeout).join();
-      }
-    }
-    return comparator;
   }
 
   /** Reads all entries from {@code node}, and returns empty if it refuses a page. */
@@ -402,6 +459,9 @@ public final class Recorder implements AutoCloseable {
   public void close() throws IOException {
     generators.forEach(Thread::interrupt);
     doubleSigners.forEach(DoubleSigner::close);
+    if (operators != null) {
+      operators.close();
+    }
     reads.stop();
     submitter.close();
     client.close();

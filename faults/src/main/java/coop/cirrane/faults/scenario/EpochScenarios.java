@@ -196,24 +196,29 @@ final class EpochScenarios {
 
   static void rotateKeys(Run run) throws Exception {
     for (String nodeId : List.of(run.nodeIds.getFirst(), run.nodeIds.getLast())) {
-      Path configDirectory = run.network.getConfigDirectory(nodeId);
-      Path newKeys = Files.createDirectory(configDirectory.resolve("new-keys"));
-      JsonNode change =
-          LocalNetwork.runCommand(
-              List.of("membership", "rotate-keys", nodeId, "--output-dir", newKeys.toString()));
-      run.changeSnapshot(ProposalType.MEMBERSHIP_CHANGE, nodeId, change.path("value").toString());
-      run.awaitCommits();
-      run.stopNodes(List.of(nodeId));
-      for (String name : List.of(NodeConfig.SIGNING_KEY_FILE_NAME, NodeConfig.TLS_KEY_FILE_NAME)) {
-        Files.move(
-            newKeys.resolve(name),
-            configDirectory.resolve(name),
-            StandardCopyOption.REPLACE_EXISTING);
-      }
-      run.startNodes(List.of(nodeId));
-      run.awaitBallots(List.of(nodeId));
+      rotateNodeKeys(run, nodeId);
       requireNodeForQuorum(run, nodeId);
     }
+  }
+
+  /** Returns when the node votes with its new keys. */
+  static void rotateNodeKeys(Run run, String nodeId) throws Exception {
+    Path configDirectory = run.network.getConfigDirectory(nodeId);
+    Path newKeys = Files.createTempDirectory(configDirectory, "new-keys");
+    JsonNode change =
+        LocalNetwork.runCommand(
+            List.of("membership", "rotate-keys", nodeId, "--output-dir", newKeys.toString()));
+    run.changeSnapshot(ProposalType.MEMBERSHIP_CHANGE, nodeId, change.path("value").toString());
+    run.awaitCommits();
+    run.stopNodes(List.of(nodeId));
+    for (String name : List.of(NodeConfig.SIGNING_KEY_FILE_NAME, NodeConfig.TLS_KEY_FILE_NAME)) {
+      Files.move(
+          newKeys.resolve(name),
+          configDirectory.resolve(name),
+          StandardCopyOption.REPLACE_EXISTING);
+    }
+    run.startNodes(List.of(nodeId));
+    run.awaitBallots(List.of(nodeId));
   }
 
   /** Checks that commits continue while nearly a third of the other weight is paused. */

@@ -23,6 +23,7 @@ public enum Scenario {
   JOIN(Shape.UNEVEN, EpochScenarios::joinNewNode),
   KEY_ROTATION(Shape.UNEVEN, EpochScenarios::rotateKeys),
   RANDOM(Shape.WITH_OFFENDER, MixedScenarios::runRandomFaults),
+  EVERY_BALLOT(Shape.COOPERATIVE_WITH_OFFENDER, BallotScenarios::injectEachFault),
   BYZANTINE_LEADERS(Shape.WITH_BYZANTINE_NODES, ByzantineScenarios::attackAsLeaders),
   BYZANTINE_RELAYS(Shape.RELAYED, ByzantineScenarios::attackAsRelays);
 
@@ -39,7 +40,9 @@ public enum Scenario {
     /** The heaviest node holds 9% and the heaviest three 22%, as in the cooperative. */
     COOPERATIVE(
         0, 9000, 7000, 6000, 6000, 6000, 6000, 6000, 6000, 6000, 6000, 6000, 6000, 6000, 6000, 6000,
-        6000);
+        6000),
+    COOPERATIVE_WITH_OFFENDER(
+        1, 9000, 8000, 8000, 8000, 8000, 8000, 8000, 8000, 8000, 8000, 7000, 6000, 5000, 1000);
 
     final int faultyCount;
     final int[] weights;

@@ -57,7 +57,7 @@ public record ScenarioRunner(
                 weights,
                 1 + (ports != null ? ports.getPort(0) : requireNonNull(basePort)),
                 javaOptions);
-        WebhookServer _ = delayedProposalsPerSecond > 0 ? network.startWebhook() : null) {
+        WebhookServer _ = network.startWebhook()) {
       Thread killOnExit = new Thread(() -> network.runDevnet("kill", List.of("all")));
       Runtime.getRuntime().addShutdownHook(killOnExit);
       failure = recordHistory(scenario, network, historyFile);

@@ -16,6 +16,7 @@ import coop.cirrane.core.evidence.OffenseKind;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.faults.history.Answer;
 import coop.cirrane.faults.history.Event;
+import coop.cirrane.faults.history.ExpectedChoices;
 import coop.cirrane.faults.history.History;
 import coop.cirrane.faults.history.HistoryWriter;
 import coop.cirrane.testbed.votes.DelayedPattern;
@@ -110,9 +111,9 @@ class HistoryCheckerTest {
 
   @Test
   void catchesAChangedChoiceOfAnHonestNode() {
-    fixture.events.add(new Event.ChangedChoice("node-3", OTHER_HASH, 1, Choice.YES, Choice.NO));
+    fixture.events.add(new Event.ChangedChoice("node-3", OTHER_HASH, 0, 1, Choice.YES, Choice.NO));
     assertBroken();
-    fixture.events.add(new Event.ChangedChoice("node-2", OTHER_HASH, 1, Choice.YES, Choice.NO));
+    fixture.events.add(new Event.ChangedChoice("node-2", OTHER_HASH, 0, 1, Choice.YES, Choice.NO));
     assertBroken(Promise.CHOSEN_ONCE);
   }
 
@@ -123,7 +124,7 @@ class HistoryCheckerTest {
     fixture.advanceSecond();
     fixture.advanceSecond();
     Digest id = fixture.decideProposal(proposal, Outcome.EXPIRED, "----", 0).proposalId();
-    fixture.events.add(new Event.ChangedChoice("node-2", id, 1, Choice.YES, Choice.NO));
+    fixture.events.add(new Event.ChangedChoice("node-2", id, 0, 1, Choice.YES, Choice.NO));
     fixture.events.add(new Event.LostJournal("node-1", null));
     assertBroken(Promise.CHOSEN_ONCE);
     fixture.events.add(new Event.LostJournal("node-2", null));
@@ -147,7 +148,7 @@ class HistoryCheckerTest {
     fixture.advanceSecond();
     Digest id = fixture.decideProposal(proposal, Outcome.EXPIRED, "----", 0).proposalId();
     lossTimesNs[2] = fixture.advanceTime();
-    fixture.events.add(new Event.ChangedChoice("node-2", id, 1, Choice.YES, Choice.NO));
+    fixture.events.add(new Event.ChangedChoice("node-2", id, 0, 1, Choice.YES, Choice.NO));
     fixture.events.add(new Event.LostJournal("node-2", lossTimesNs[lossIndex]));
     if (isExcused) {
       assertBroken();
@@ -427,9 +428,7 @@ class HistoryCheckerTest {
         105);
     fixture.changeEpoch("node-1", 26);
     fixture.decideProposal(proposal, Outcome.PASSED, "yyy-", 80);
-    fixture.events.add(
-        new Event.RecordedVoters(
-            proposal.computeId(), List.of("node-0", "node-1", "node-2").subList(0, timelyCount)));
+    fixture.addRecordedBallots(proposal, 0, "y".repeat(timelyCount));
     if (timelyCount == 3) {
       assertBroken();
     } else {
@@ -443,8 +442,7 @@ class HistoryCheckerTest {
     fixture.advanceSecond();
     fixture.advanceSecond();
     fixture.decideProposal(proposal, Outcome.PASSED, "yyy-", 80);
-    fixture.events.add(
-        new Event.RecordedVoters(proposal.computeId(), List.of("node-0", "node-1", "node-3")));
+    fixture.addRecordedBallots(proposal, 0, "yy-y");
     assertBroken(Promise.THRESHOLDS_MET);
   }
 
@@ -492,7 +490,70 @@ class HistoryCheckerTest {
         "node-3",
         new Evidence.OfContradiction(1, 3, 0, fixture.signRecordPair(3, 0).second().record()));
     assertBroken(Promise.OFFENSES_PROVEN);
-    fixture.events.add(new Event.ChangedChoice("node-3", OTHER_HASH, 1, Choice.YES, Choice.NO));
+    fixture.events.add(new Event.ChangedChoice("node-3", OTHER_HASH, 7, 1, Choice.YES, Choice.NO));
+    assertBroken(Promise.OFFENSES_PROVEN);
+    fixture.events.add(new Event.ChangedChoice("node-3", OTHER_HASH, 0, 1, Choice.YES, Choice.NO));
+    assertBroken();
+  }
+
+  @ParameterizedTest(name = "counted={0}, recorded={2}")
+  @CsvSource({"yy--, 55, yyy-", "y---, 30, yy--", "yyy-, 80, yyy-"})
+  void catchesAnExpiryThatTheTimelyBallotsContradict(
+      String counted, long yesWeight, String recorded) {
+    Proposal proposal = fixture.createProposal(TYPE, "expiring", "1");
+    fixture.advanceSecond();
+    fixture.advanceSecond();
+    fixture.decideProposal(proposal, Outcome.EXPIRED, counted, yesWeight);
+    fixture.addRecordedBallots(proposal, 0, recorded);
+    assertBroken(Promise.THRESHOLDS_MET);
+  }
+
+  /** Passes a proposal without the ballot of node-2, and ends with the given recorded ballots. */
+  private Digest passWithoutNode2(String key, long lifetimeMs, String recorded) {
+    Proposal proposal =
+        IntStream.range(0, 100)
+            .mapToObj(index -> fixture.createProposal(TYPE, key, "" + index, lifetimeMs))
+            .filter(
+                candidate ->
+                    fixture.epochs.getLast().snapshot().nodes().stream()
+                        .allMatch(
+                            node ->
+                                new ExpectedChoices(fixture.epochs.getFirst().genesis())
+                                        .getChoice(node, candidate.computeId(), candidate)
+                                    == Choice.YES))
+            .findFirst()
+            .orElseThrow();
+    fixture.decideProposal(proposal, Outcome.PASSED, "yy-y", 80);
+    fixture.addRecordedBallots(proposal, 0, recorded);
+    fixture.events.add(new Event.FinalRead("node-2", true));
+    return proposal.computeId();
+  }
+
+  @ParameterizedTest(name = "recorded={0}")
+  @CsvSource({"yyyy,", "yy-y, NO_LOST_BALLOTS", "yyny, THRESHOLDS_MET"})
+  void expectsTheLateBallotOfEachNodeOnALongLivedProposal(String recorded, Promise broken) {
+    passWithoutNode2("lasting", 3_600_000, recorded);
+    assertBroken(broken == null ? new Promise[0] : new Promise[] {broken});
+  }
+
+  @Test
+  void expectsALateBallotBeforeAShortDeadlineOnlyOfANodeThatVotedThroughout() {
+    passWithoutNode2("short", 10_000, "yy-y");
+    for (long second = -2; second <= 12; second++) {
+      assertBroken();
+      fixture.events.add(new Event.PromptVoters(second, List.of("node-2")));
+    }
+    assertBroken(Promise.NO_LOST_BALLOTS);
+  }
+
+  @Test
+  void expectsAnAcknowledgedManualVoteUnlessItsDiskWasLostAfterwards() {
+    Digest id = passWithoutNode2("delayed/manual/1", 3_600_000, "yy-y");
+    assertBroken();
+    fixture.events.add(new Event.LostJournal("node-2", fixture.advanceTime()));
+    fixture.events.add(new Event.ManualVote(fixture.advanceTime(), "node-2", id, "late"));
+    assertBroken(Promise.NO_LOST_BALLOTS);
+    fixture.events.add(new Event.LostJournal("node-2", fixture.advanceTime()));
     assertBroken();
   }
 

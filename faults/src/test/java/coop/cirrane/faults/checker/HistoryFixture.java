@@ -151,7 +151,15 @@ final class HistoryFixture {
             choices,
             addHead(signHead(createHeader(computeRoot(items.size()), Digest.ZERO), 3)));
     addReply(receipt);
+    if (outcome == Outcome.EXPIRED) {
+      addRecordedBallots(proposal, 0, choices);
+    }
     return receipt;
+  }
+
+  /** The last call for a proposal determines how its outcome is recounted. */
+  void addRecordedBallots(Proposal proposal, long openedMs, String choices) {
+    events.add(new Event.RecordedBallots(proposal.computeId(), 0, openedMs, choices));
   }
 
   Entry appendEntry(

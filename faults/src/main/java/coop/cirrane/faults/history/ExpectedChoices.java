@@ -1,4 +1,4 @@
-package coop.cirrane.faults.checker;
+package coop.cirrane.faults.history;
 
 import coop.cirrane.cli.weights.WeightTable;
 import coop.cirrane.core.ballot.Choice;
@@ -7,29 +7,42 @@ import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.testbed.votes.DelayedPattern;
+import coop.cirrane.testbed.votes.DevnetPolicy;
 import coop.cirrane.testbed.votes.DevnetTypes;
 import coop.cirrane.testbed.votes.VotePattern;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** The choices that the devnet policy and its webhook give an honest node. */
-final class ExpectedChoices {
+/** The choices that the devnet policy, its webhook and the operator give an honest node. */
+public final class ExpectedChoices {
+  private static final long MIN_REMAINING_LIFETIME_MS = 600_000;
+
   private final DelayedPattern delayedPattern;
   private final Map<String, Integer> thresholdsByType = new HashMap<>();
-  private final Map<NodeInfo, VotePattern.Voter> voters = new HashMap<>();
+  private final Map<NodeInfo, VotePattern.Voter> voters = new ConcurrentHashMap<>();
 
-  ExpectedChoices(Genesis genesis) {
+  public ExpectedChoices(Genesis genesis) {
     delayedPattern = new DelayedPattern(WeightTable.fromSnapshot(genesis.snapshot()));
     DevnetTypes.WORKLOAD_TYPES.forEach(
         type -> thresholdsByType.put(type.name(), type.thresholdPercent()));
   }
 
-  static boolean isDelayed(Proposal proposal) {
+  public static boolean isDelayed(Proposal proposal) {
     return VotePattern.fromKey(getKey(proposal)) == VotePattern.DELAYED;
   }
 
+  public static boolean isManual(Proposal proposal) {
+    return getKey(proposal).startsWith(DevnetPolicy.BACKLOG_KEY_PREFIX);
+  }
+
+  /** Returns whether a node that recovers at {@code timeMs} has ample time left to vote. */
+  public static boolean isLongLived(Proposal proposal, long timeMs) {
+    return proposal.deadlineMs() - timeMs >= MIN_REMAINING_LIFETIME_MS;
+  }
+
   /** Returns whether a webhook that answers may answer either way. */
-  static boolean isVarying(Proposal proposal) {
+  public static boolean isVarying(Proposal proposal) {
     return getKey(proposal).startsWith(DelayedPattern.VARYING_KEY_PREFIX);
   }
 
@@ -38,8 +51,8 @@ final class ExpectedChoices {
   }
 
   /** Returns {@link Choice#BLANK} if the webhook of {@code node} never answers. */
-  Choice getChoice(NodeInfo node, Digest proposalId, Proposal proposal) {
-    if (isDelayed(proposal)) {
+  public Choice getChoice(NodeInfo node, Digest proposalId, Proposal proposal) {
+    if (isDelayed(proposal) && !isManual(proposal)) {
       Integer thresholdPercent = thresholdsByType.get(proposal.firstType());
       return thresholdPercent == null
           ? Choice.BLANK
@@ -56,7 +69,7 @@ final class ExpectedChoices {
   }
 
   /** {@code symbol} is a character of {@code Answer.Decided#choices}. */
-  boolean isPossible(char symbol, NodeInfo node, Digest proposalId, Proposal proposal) {
+  public boolean isPossible(char symbol, NodeInfo node, Digest proposalId, Proposal proposal) {
     if (symbol == '-') {
       return true;
     }
