@@ -229,8 +229,14 @@ public final class BenchReport {
     IntPredicate isMeasured = index -> settings.isMeasured(proposals.scheduledUs()[index]);
     IntPredicate isReachable = isMeasured.and(index -> !isUnreachable[index]);
     ObjectNode json = summarizeCounts(proposals, isMeasured);
+    IntPredicate hasWrongOutcome = index -> isWrong[index];
+    IntPredicate hasExpired = index -> proposals.results()[index] == Outcome.EXPIRED.ordinal();
     json.put(
-        "wrong_outcome_count", proposals.streamIndexes().filter(index -> isWrong[index]).count());
+            "refused_count",
+            countProposals(isMeasured.and(index -> proposals.results()[index] == Samples.REFUSED)))
+        .put("wrong_outcome_count", countProposals(hasWrongOutcome))
+        .put("unexpected_expiry_count", countProposals(hasWrongOutcome.and(hasExpired)))
+        .put("wrong_decision_count", countProposals(hasWrongOutcome.and(hasExpired.negate())));
     long receiptCount = Arrays.stream(receiptTimesUs).filter(settings::isMeasured).count();
     json.put(
         "decisions_per_second", Quantiles.roundTo(receiptCount * 1e3 / settings.durationMs(), 1));
@@ -303,6 +309,10 @@ public final class BenchReport {
     json.set("settings", Json.MAPPER.valueToTree(settings));
     json.set("time_series", computeTimeSeries());
     return json;
+  }
+
+  private long countProposals(IntPredicate isSelected) {
+    return proposals.streamIndexes().filter(isSelected).count();
   }
 
   private long countStaleHeads() {

@@ -5,6 +5,7 @@ import coop.cirrane.cli.weights.WeightTable;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.consensus.collect.WeightedSampler;
 import coop.cirrane.core.api.ApiException;
+import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.MemberInfo;
 import coop.cirrane.core.epoch.ProposalType;
@@ -225,7 +226,7 @@ final class LoadGenerator {
   private void sendRequest(
       Samples samples, int index, Supplier<CompletableFuture<Integer>> request) {
     if (!pendingPermits.tryAcquire()) {
-      recordFailure(samples, index, "generator_limit");
+      recordFailure(samples, index, Samples.FAILED, "generator_limit");
       return;
     }
     request
@@ -236,7 +237,7 @@ final class LoadGenerator {
                 if (error == null) {
                   samples.storeResult(index, result, clock.getTimeUs());
                 } else {
-                  recordFailure(samples, index, describeError(error));
+                  recordError(samples, index, Throwables.getRootCause(error));
                 }
               } finally {
                 pendingPermits.release();
@@ -244,16 +245,20 @@ final class LoadGenerator {
             });
   }
 
-  private void recordFailure(Samples samples, int index, String cause) {
-    samples.storeResult(index, Samples.FAILED, clock.getTimeUs());
-    errorCounts.merge(cause, 1L, Long::sum);
+  private void recordError(Samples samples, int index, Throwable cause) {
+    if (cause instanceof ApiException refusal) {
+      ErrorCode code = refusal.getError().code();
+      // The client reports a timeout as UNAVAILABLE.
+      int result = code == ErrorCode.UNAVAILABLE ? Samples.FAILED : Samples.REFUSED;
+      recordFailure(samples, index, result, Json.toName(code));
+    } else {
+      recordFailure(samples, index, Samples.FAILED, cause.getClass().getSimpleName());
+    }
   }
 
-  private static String describeError(Throwable error) {
-    Throwable cause = Throwables.getRootCause(error);
-    return cause instanceof ApiException refusal
-        ? Json.toName(refusal.getError().code())
-        : cause.getClass().getSimpleName();
+  private void recordFailure(Samples samples, int index, int result, String cause) {
+    samples.storeResult(index, result, clock.getTimeUs());
+    errorCounts.merge(cause, 1L, Long::sum);
   }
 
   String describeProgress() {

@@ -26,6 +26,9 @@ record Samples(
   static final int STALE_HEAD = 101;
   static final int FAILED = -1;
 
+  /** A failure whose last cause was a node's error response. */
+  static final int REFUSED = -2;
+
   /** The latency of a request without a verified answer. */
   static final long INFINITE_US = Long.MAX_VALUE;
 
@@ -72,7 +75,7 @@ record Samples(
   }
 
   boolean isVerified(int index) {
-    return results[index] != FAILED;
+    return results[index] >= 0;
   }
 
   long getLatencyUs(int index) {

@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -154,6 +155,20 @@ class BenchReportTest {
             new Row(1_000, 10, 67, Outcome.EXPIRED.ordinal()));
     assertEquals(2, computeReport(rows).get("wrong_outcome_count").asInt());
     assertEquals(ExitCode.NEGATIVE_RESULT, createReport(createRecording(rows)).getExitCode());
+  }
+
+  @Test
+  void countsRefusalsExpiriesAndWrongDecisionsApart() {
+    List<Row> rows = createSteadyRows();
+    rows.add(new Row(2_000, 10, 67, Outcome.REJECTED.ordinal()));
+    rows.addAll(Collections.nCopies(2, new Row(2_000, 10, 67, Outcome.EXPIRED.ordinal())));
+    rows.addAll(Collections.nCopies(3, new Row(2_000, 10, 67, Samples.REFUSED)));
+    rows.add(new Row(2_000, 10, 67, Samples.FAILED));
+    JsonNode report = computeReport(rows);
+    assertEquals(1, report.get("wrong_decision_count").asInt());
+    assertEquals(2, report.get("unexpected_expiry_count").asInt());
+    assertEquals(3, report.get("refused_count").asInt());
+    assertEquals(4, report.get("failed_count").asInt());
   }
 
   @Test
