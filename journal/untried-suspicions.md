@@ -9,9 +9,8 @@ Model-run tests and reviews of the fixes for 0.3.0 named these. A row that names
 
 ## Under rules version 4
 
-Both come from reading the code, and neither was reproduced.
+This comes from reading the code, and was not reproduced.
 
 | Area | Suspicion |
 | --- | --- |
-| Governance keys | With a trusted head of epoch T, both verifiers take the size and the time of the head that closed epoch T-1 from that epoch's keys. A quorum of those retired keys could change whether a governance key reads as `overridden`. Ordinary values are not affected. |
 | Receipts | One voter can spread its ballots so that a receipt reads every block that voted on its page. |

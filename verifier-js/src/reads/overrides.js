@@ -1,4 +1,5 @@
 // A ban, an admission, a removal or another type's threshold changes a setting without a new version of its key.
+import { MissingProofError } from "../errors.js";
 import { ZERO_HASH } from "../formats.js";
 import { findVersionBelow } from "./source.js";
 
@@ -6,7 +7,13 @@ import { findVersionBelow } from "./source.js";
 /** @import { ValueKey } from "../value-formats.js" */
 /** @import { Version } from "../values.js" */
 /** @import { AnswerSource, Read } from "./source.js" */
-/** @typedef {{getSnapshot: (epochNumber: number) => Snapshot, getClosingHead: (epochNumber: number) => Head}} Epochs */
+/**
+ * @typedef {object} Epochs
+ * @property {number} trustedNumber the first epoch whose keys are trusted
+ * @property {(epochNumber: number) => Snapshot} getSnapshot
+ * @property {(epochNumber: number) => Head} getClosingHead requires an epoch from `trustedNumber` on
+ */
+/** @typedef {(version: Version) => boolean} AppliedTest whether a snapshot includes the effect of a decision */
 
 const GOVERNANCE_TYPES = ["weight_change", "node_ban", "membership_change", "charter_change"];
 const CHARTER_FIELDS = ["threshold_percent", "budget_bytes", "refill_bytes_per_day", "rules_version"];
@@ -31,51 +38,81 @@ export function getCurrentEpochNumber(head) {
  * @returns {(valueKey: ValueKey, version: Version) => Read<boolean>}
  */
 export function createOverrideTest(source, epochs, timeMs = Infinity) {
-  return function* ({ type, key }, { value, ledger_index }) {
+  return function* ({ type, key }, version) {
     if (!GOVERNANCE_TYPES.includes(type)) return false;
-    const { snapshot, ledgerSize } = findEpochStart(epochs, getCurrentEpochNumber(source.head), timeMs);
-    if (ledger_index >= ledgerSize) return false;
-    if (!hasSetting(snapshot, type, key, parseValue(value))) return true;
+    const { snapshot, isApplied } = findEpochStart(epochs, source.head, timeMs);
+    if (!isApplied(version)) return false;
+    if (!hasSetting(snapshot, type, key, parseValue(version.value))) return true;
     return (
-      ["node_ban", "weight_change"].includes(type) && (yield* isNodeReplaced(source, key, ledger_index, ledgerSize))
+      ["node_ban", "weight_change"].includes(type) &&
+      (yield* isNodeReplaced(source, key, version.ledger_index, isApplied))
     );
   };
 }
 
 /**
- * The result's `snapshot` includes the effects of the first `ledgerSize` entries.
+ * Never uses the head that closed the epoch before the trusted one, which retired keys sign.
  *
  * @param {Epochs} epochs
- * @param {number} currentNumber
+ * @param {Head} head
  * @param {number} timeMs
+ * @returns {{snapshot: Snapshot, isApplied: AppliedTest}}
  */
-function findEpochStart(epochs, currentNumber, timeMs) {
-  let [low, high] = [timeMs === Infinity ? currentNumber : 0, currentNumber];
+function findEpochStart(epochs, head, timeMs) {
+  const { trustedNumber } = epochs;
+  let high = getCurrentEpochNumber(head);
+  let low = timeMs === Infinity ? high : trustedNumber;
   while (low < high) {
     const middle = Math.floor((low + high) / 2);
     if (epochs.getClosingHead(middle).timestamp_ms <= timeMs) low = middle + 1;
     else high = middle;
   }
-  return { snapshot: epochs.getSnapshot(low), ledgerSize: low === 0 ? 0 : epochs.getClosingHead(low - 1).ledger_size };
+  const snapshot = epochs.getSnapshot(low);
+  if (low === 0) return { snapshot, isApplied: () => false };
+  if (low > trustedNumber) {
+    const { ledger_size } = epochs.getClosingHead(low - 1);
+    return { snapshot, isApplied: ({ ledger_index }) => ledger_index < ledger_size };
+  }
+  if (timeMs !== Infinity) {
+    throw new MissingProofError(
+      `no verdict: only retired keys tell whether the trusted epoch ${low} had begun at that time; verify it from the genesis`,
+    );
+  }
+  return { snapshot, isApplied: (version) => isAppliedAt(head, version) };
 }
 
 /**
- * Returns whether an entry after `afterIndex` and before `endIndex` added or removed the node.
+ * The block after a passed change is a boundary. So under a `head` that closes no epoch, only a change of that block
+ * itself is pending. Consecutive blocks can have one time.
+ *
+ * @param {Head} head
+ * @param {Version} version
+ */
+function isAppliedAt(head, { ledger_index, changed_ms }) {
+  if (ledger_index >= head.ledger_size) return false;
+  if (changed_ms < head.timestamp_ms) return true;
+  throw new MissingProofError(
+    `no verdict: only retired keys tell whether entry ${ledger_index} precedes the trusted epoch ${head.epoch}; verify it from the genesis, or read again`,
+  );
+}
+
+/**
+ * Returns whether an applied entry after `afterIndex` added or removed the node.
  *
  * @param {AnswerSource} source
  * @param {string} nodeId
  * @param {number} afterIndex
- * @param {number} endIndex
+ * @param {AppliedTest} isApplied
  * @returns {Read<boolean>}
  */
-function* isNodeReplaced(source, nodeId, afterIndex, endIndex) {
+function* isNodeReplaced(source, nodeId, afterIndex, isApplied) {
   const valueKey = { type: "membership_change", key: nodeId };
   const latest = (yield* source.fetchLaterAnswer({ kind: "value", ...valueKey })).keys[0]?.in_force;
   let isReplaced = false;
   /** @param {Version} version */
-  function visitUntilStart({ ledger_index, value }) {
-    if (ledger_index <= afterIndex) return true;
-    isReplaced ||= ledger_index < endIndex && ["add_node", "remove_node"].includes(parseValue(value)?.action);
+  function visitUntilStart(version) {
+    if (version.ledger_index <= afterIndex) return true;
+    isReplaced ||= ["add_node", "remove_node"].includes(parseValue(version.value)?.action) && isApplied(version);
     return false;
   }
   if (latest && !visitUntilStart(latest)) yield* findVersionBelow(source, valueKey, latest, visitUntilStart);

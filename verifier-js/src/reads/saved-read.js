@@ -86,18 +86,13 @@ export function verifySavedRead(genesis, { request, proofs, transitions }, trans
  * @returns {Epochs}
  */
 function createEpochs(genesis, transitions, getEpoch) {
-  const trustedNumber = getTrustedEpochNumber(genesis);
-  let hasVerifiedEarlier = false;
   return {
+    trustedNumber: getTrustedEpochNumber(genesis),
     getSnapshot: (number) => (number === 0 ? genesis : getEpoch(number)).snapshot,
     getClosingHead(number) {
-      requireTrusted(genesis, number + 1, "the answer");
+      requireTrusted(genesis, number, "the answer");
       const head = transitions[number]?.closing_head;
       checkProof(head?.epoch === number, `the transitions from the genesis to epoch ${number + 1} are missing`);
-      if (number < trustedNumber && !hasVerifiedEarlier) {
-        verifyTransitions(genesis, transitions.slice(0, trustedNumber), trustedNumber, [number]);
-        hasVerifiedEarlier = true;
-      }
       return head;
     },
   };

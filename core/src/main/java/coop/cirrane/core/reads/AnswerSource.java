@@ -23,5 +23,11 @@ public interface AnswerSource {
 
   Epoch getEpoch(long number);
 
+  /** Requires an epoch from {@link #getTrustedEpochNumber} on. */
   BlockHeader getClosingHeader(long epochNumber);
+
+  /** Returns the first epoch whose keys are trusted. */
+  default long getTrustedEpochNumber() {
+    return 0;
+  }
 }

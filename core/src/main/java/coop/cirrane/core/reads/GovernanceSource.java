@@ -15,9 +15,16 @@ public interface GovernanceSource {
   /** Returns the header that closes an epoch before the current one. */
   BlockHeader getClosingHeader(long epochNumber);
 
-  /**
-   * Returns the values that a key got in the entries after {@code afterIndex} and before {@code
-   * endIndex}.
-   */
-  List<String> listValuesBetween(ValueKey key, long afterIndex, long endIndex);
+  /** Returns the values that a key got in the entries after {@code afterIndex}, latest first. */
+  List<DecidedSetting> listSettingsAfter(ValueKey key, long afterIndex);
+
+  /** Returns the first epoch whose keys are trusted. */
+  default long getTrustedEpochNumber() {
+    return 0;
+  }
+
+  /** Returns the header of the read. Only a source with a trusted epoch above 0 needs one. */
+  default BlockHeader getHeader() {
+    throw new UnsupportedOperationException("this source trusts every epoch");
+  }
 }

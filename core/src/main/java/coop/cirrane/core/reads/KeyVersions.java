@@ -99,15 +99,25 @@ record KeyVersions(AnswerSource source) implements GovernanceSource {
     return source.getClosingHeader(epochNumber);
   }
 
+  @Override
+  public long getTrustedEpochNumber() {
+    return source.getTrustedEpochNumber();
+  }
+
+  @Override
+  public BlockHeader getHeader() {
+    return source.getHeader();
+  }
+
   /** Requires a governance key, whose highest version is never scheduled. */
   @Override
-  public List<String> listValuesBetween(ValueKey key, long afterIndex, long endIndex) {
+  public List<DecidedSetting> listSettingsAfter(ValueKey key, long afterIndex) {
     ValueAnswer answer =
         source.fetchLaterAnswer(
             new ValueQuery.Value(key, OptionalLong.empty()), OptionalLong.empty());
     ValueAnswer.VersionedValue latest =
         ((ValueAnswer.Value) answer).key().flatMap(ValueAnswer.KeyState::inForce).orElse(null);
-    List<String> values = new ArrayList<>();
+    List<DecidedSetting> values = new ArrayList<>();
     if (latest != null) {
       for (ValueAnswer.VersionedValue item :
           Iterables.concat(
@@ -117,9 +127,7 @@ record KeyVersions(AnswerSource source) implements GovernanceSource {
         if (item.version().ledgerIndex() <= afterIndex) {
           break;
         }
-        if (item.version().ledgerIndex() < endIndex) {
-          values.add(item.value());
-        }
+        values.add(DecidedSetting.fromValue(item));
       }
     }
     return values;

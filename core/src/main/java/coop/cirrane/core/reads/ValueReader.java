@@ -105,7 +105,7 @@ public final class ValueReader {
 
   private static boolean isOverridden(
       SettingOverrides overrides, ValueKey key, VersionedValue value) {
-    return overrides.isOverridden(key, value.value(), value.version().ledgerIndex());
+    return overrides.isOverridden(key, DecidedSetting.fromValue(value));
   }
 
   /** No version above the one in force at the header has started by an earlier time. */

@@ -109,10 +109,15 @@ public final class VerifyingSource implements AnswerSource {
   @Override
   public BlockHeader getClosingHeader(long epochNumber) {
     checkArgument(
-        epochNumber + 1 >= verifier.getTrustedEpochNumber(),
+        epochNumber >= verifier.getTrustedEpochNumber(),
         "the answer rests on epoch %s, which is before the trusted head's",
         epochNumber);
     return loadTransitions(epochNumber + 1).getLast().closingHead().header();
+  }
+
+  @Override
+  public long getTrustedEpochNumber() {
+    return verifier.getTrustedEpochNumber();
   }
 
   private List<EpochTransition> loadTransitions(long epochNumber) {

@@ -767,6 +767,7 @@ final class RangeVectorGenerator {
 
     String trust2 = " --trusted-head trusted/head-2.json --snapshot trusted/snapshot-2.json";
     String trust3 = " --trusted-head trusted/head-3.json --snapshot trusted/snapshot-3.json";
+    OverrideVectors.addCases(vectors, chain, trust2, trust3);
     vectors.addCase(
         1, "a snapshot is not needed", "trusted/receipt-surplus-snapshot.json" + trust3);
     vectors.addCase(

@@ -2,6 +2,7 @@ package coop.cirrane.node.api;
 
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.reads.DecidedSetting;
 import coop.cirrane.core.reads.GovernanceSource;
 import coop.cirrane.core.values.ValueKey;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
@@ -32,13 +33,11 @@ record GovernedSettings(LedgerArchive archive, long currentEpochNumber)
   }
 
   @Override
-  public List<String> listValuesBetween(ValueKey key, long afterIndex, long endIndex) {
-    List<String> values = new ArrayList<>();
+  public List<DecidedSetting> listSettingsAfter(ValueKey key, long afterIndex) {
+    List<DecidedSetting> values = new ArrayList<>();
     KeyValue change = archive.findLatestValue(key.type(), key.key()).orElse(null);
     while (change != null && change.ledgerIndex() > afterIndex) {
-      if (change.ledgerIndex() < endIndex) {
-        values.add(change.value());
-      }
+      values.add(new DecidedSetting(change.value(), change.ledgerIndex(), change.changedMs()));
       change =
           archive.findValueAtSize(key.type(), key.key(), change, change.ledgerIndex()).orElse(null);
     }

@@ -11,6 +11,7 @@ import coop.cirrane.core.api.KeyHistory;
 import coop.cirrane.core.api.KeySchedule;
 import coop.cirrane.core.api.ValueResponse;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.reads.DecidedSetting;
 import coop.cirrane.core.reads.KeySelection;
 import coop.cirrane.core.reads.SettingOverrides;
 import coop.cirrane.core.values.ValueKey;
@@ -85,7 +86,9 @@ final class ValueRoutes {
                         ErrorCode.NOT_FOUND,
                         "no version of the %s key \"%s\" is in force at %s; its history lists %d"
                             .formatted(type, key, Instant.ofEpochMilli(timeMs), latest.version())));
-    if (settings.isOverridden(new ValueKey(type, key), value.value(), value.ledgerIndex())) {
+    if (settings.isOverridden(
+        new ValueKey(type, key),
+        new DecidedSetting(value.value(), value.ledgerIndex(), value.changedMs()))) {
       throw new ApiException(
           ErrorCode.NOT_FOUND,
           "version %d of the %s key \"%s\" is not in force at %s, because a decision under another key has changed or removed that setting"
@@ -146,8 +149,10 @@ final class ValueRoutes {
                               version.status() == KeyHistory.Status.IN_FORCE
                                       && settings.isOverridden(
                                           new ValueKey(type, key),
-                                          version.value(),
-                                          version.ledgerIndex())
+                                          new DecidedSetting(
+                                              version.value(),
+                                              version.ledgerIndex(),
+                                              version.startMs()))
                                   ? version.withStatus(KeyHistory.Status.REPLACED)
                                   : version)
                       .toList(),
