@@ -25,6 +25,7 @@
  * @property {string} node_id
  * @property {string} phase
  * @property {{consenting_weight: number, required_weight: number, missing_node_ids: string[]}} [upgrade]
+ * @property {{is_current: boolean}} [mirror]
  * @property {number} reachable_weight
  * @property {number} total_weight
  * @property {{name: string, required_weight: number, missing_weight: number}[]} thresholds

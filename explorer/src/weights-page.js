@@ -123,6 +123,10 @@ function createGroupTable(title) {
 /** @param {Status} status */
 function createStatusSections(status) {
   const { explanation, node_id, phase, upgrade, reachable_weight, total_weight, thresholds, missing_nodes } = status;
+  if (status.mirror) {
+    const alert = createAlert(status.mirror.is_current ? "reachable" : "missing", explanation);
+    return [createSection("This is a mirror", alert, createNote("Ask a node for the weight that it reaches."))];
+  }
   const isBlocked = upgrade !== undefined || thresholds.some((threshold) => threshold.missing_weight > 0);
   const thresholdTable = createTable(
     thresholds,

@@ -60,6 +60,7 @@ public final class Main {
           .put("restore", "storage.RestoreCommand")
           .put("policy", "policy.PolicyCommand")
           .put("node", "node.NodeCommand")
+          .put("mirror", "mirror.MirrorCommand")
           .put("recover", "node.RecoverCommand")
           .put("signer", "node.SignerCommand")
           .put("ceremony", "ceremony.CeremonyCommand")
@@ -111,7 +112,7 @@ public final class Main {
     CommandLine commandLine = new CommandLine(new Main());
     String invokedName =
         Arrays.stream(arguments).filter(word -> !word.startsWith("-")).findFirst().orElse("");
-    if (invokedName.equals("node") || invokedName.equals("signer")) {
+    if (List.of("node", "signer", "mirror").contains(invokedName)) {
       stdout = TimeoutWriter.wrapWriter(stdout);
       stderr = TimeoutWriter.wrapWriter(stderr);
     }

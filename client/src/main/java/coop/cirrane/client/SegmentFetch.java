@@ -46,7 +46,7 @@ record SegmentFetch(SegmentVerifier verifier, long fromHeight, Epoch epoch) {
     return "/v1/blocks?from_height=" + height;
   }
 
-  private CompletableFuture<ChainSegment> verifyFinality(
+  CompletableFuture<ChainSegment> verifyFinality(
       ChainSegment segment, Function<String, CompletableFuture<byte[]>> fetchBody) {
     List<BlockHeader> pendingLinks = new ArrayList<>();
     if (verifier.verifySegment(segment, epoch, pendingLinks)) {

@@ -11,7 +11,7 @@ import java.util.concurrent.CompletionException;
 import org.slf4j.LoggerFactory;
 
 /** The life cycle of a process that runs one service. */
-final class ServiceProcess {
+public final class ServiceProcess {
   /**
    * A stalled disk must not keep the process alive. Exiting without a close is safe, like a crash.
    */
@@ -20,7 +20,7 @@ final class ServiceProcess {
   private volatile Runnable closeService = () -> {};
 
   /** Must precede the start of the service, whose threads must never wait for the log's reader. */
-  ServiceProcess() {
+  public ServiceProcess() {
     LogQueue logQueue = LogQueue.install();
     Runtime.getRuntime()
         .addShutdownHook(
@@ -32,7 +32,7 @@ final class ServiceProcess {
   }
 
   /** Waits for a signal or a failure. The service is closed when the JVM exits. */
-  int runUntilStopped(CompletableFuture<Void> termination, Runnable close) {
+  public int runUntilStopped(CompletableFuture<Void> termination, Runnable close) {
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, failure) -> {
           LoggerFactory.getLogger(ServiceProcess.class)

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param exhaustedQuotas why quotas refuse proposals, for up to ten of them
  * @param ledgerLeadMs null unless the ledger's time is ahead of the clocks
  * @param upgrade null from rules version 4 on
+ * @param mirror null from a node. A mirror reaches no voter, and reports no thresholds.
  */
 public record ClusterStatus(
     String explanation,
@@ -32,7 +33,8 @@ public record ClusterStatus(
     VersionStatus versions,
     BallotHealth ballots,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long ledgerLeadMs,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Upgrade upgrade) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Upgrade upgrade,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable MirrorStatus mirror) {
 
   /**
    * The consents to the upgrade to rules version 4 that the answering node holds.

@@ -9,6 +9,7 @@ import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.NodeDiagnostics;
 import coop.cirrane.core.json.Json;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -42,6 +43,15 @@ final class DiagnosticRoutes {
   }
 
   void register(Router router) {
+    registerCommonRoutes(router, node.meterRegistry());
+    router.addPublicRoute("GET", "/v1/health", _ -> describePhase(monitor.fetchStatus().join()));
+    router.addPublicRoute("GET", "/v1/ready", _ -> checkReadiness());
+    router.addPublicRoute(
+        "GET", "/v1/diagnostics", _ -> ApiResponse.createJson(collectDiagnostics()));
+  }
+
+  /** Registers the routes that a mirror has too. */
+  static void registerCommonRoutes(Router router, PrometheusMeterRegistry registry) {
     router.addPublicRoute(
         "GET",
         "/metrics",
@@ -49,15 +59,11 @@ final class DiagnosticRoutes {
             ApiResponse.createContent(
                 200,
                 "text/plain; version=0.0.4; charset=utf-8",
-                node.meterRegistry().scrape().getBytes(StandardCharsets.UTF_8)));
+                registry.scrape().getBytes(StandardCharsets.UTF_8)));
     router.addPublicRoute(
         "GET",
         "/v1/openapi.json",
         _ -> ApiResponse.createContent(200, ApiResponse.JSON_CONTENT_TYPE, readOpenApiDocument()));
-    router.addPublicRoute("GET", "/v1/health", _ -> describePhase(monitor.fetchStatus().join()));
-    router.addPublicRoute("GET", "/v1/ready", _ -> checkReadiness());
-    router.addPublicRoute(
-        "GET", "/v1/diagnostics", _ -> ApiResponse.createJson(collectDiagnostics()));
   }
 
   private static byte[] readOpenApiDocument() {

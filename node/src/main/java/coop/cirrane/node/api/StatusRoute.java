@@ -116,7 +116,8 @@ final class StatusRoute {
         versions,
         ballots,
         present.findLedgerLeadMs(),
-        status.upgrade().orElse(null));
+        status.upgrade().orElse(null),
+        null);
   }
 
   /** Returns the nodes that give no ballots, heaviest first. */

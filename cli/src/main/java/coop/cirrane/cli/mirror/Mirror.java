@@ -1,0 +1,109 @@
+package coop.cirrane.cli.mirror;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Throwables;
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.crypto.NativeSignatureScheme;
+import coop.cirrane.node.api.MirrorServer;
+import coop.cirrane.node.config.ApiConfig;
+import coop.cirrane.node.explorer.ExplorerRoutes;
+import coop.cirrane.node.mirror.MirrorLedger;
+import coop.cirrane.node.runtime.Resources;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running mirror: its ledger, its sources and its API. */
+final class Mirror implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Mirror.class);
+
+  private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private final Resources resources = new Resources();
+  private final InetSocketAddress address;
+
+  /** {@code caFile} holds the certificates that HTTPS sources are checked against. */
+  record Config(
+      List<URI> sourceUrls,
+      Genesis genesis,
+      Path dataDirectory,
+      ApiConfig api,
+      @Nullable Path caFile) {
+    Config {
+      checkArgument(
+          sourceUrls.size() <= Sources.MAX_COUNT,
+          "--node takes at most %s URLs, got %s",
+          Sources.MAX_COUNT,
+          sourceUrls.size());
+    }
+  }
+
+  Mirror(Config config) throws IOException {
+    try {
+      MirrorLedger ledger =
+          resources.add(
+              new MirrorLedger(
+                  config.dataDirectory(),
+                  config.genesis(),
+                  NativeSignatureScheme.INSTANCE,
+                  this::fail));
+      Sources sources =
+          resources.add(new Sources(config.sourceUrls(), config.genesis(), config.caFile()));
+      PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+      MirrorReporter reporter = new MirrorReporter(ledger, sources);
+      reporter.registerMetrics(registry);
+      MirrorServer server =
+          resources.add(
+              new MirrorServer(
+                  config.api(),
+                  ledger,
+                  new MirrorGateway(ledger, sources, termination),
+                  registry,
+                  reporter::collectStatus));
+      server.getListeners().forEach(ledger::addListener);
+      ExplorerRoutes.register(server.getRouter());
+      address = server.start();
+      LOG.info(
+          "the mirror of ledger {} starts at height {}, and listens on {}",
+          config.genesis().ledgerId(),
+          ledger.getHeadHeight(),
+          address);
+      resources.add(new Follower(ledger, sources, this::fail));
+    } catch (IOException | RuntimeException e) {
+      resources.close();
+      throw e;
+    }
+  }
+
+  InetSocketAddress getAddress() {
+    return address;
+  }
+
+  private void fail(Throwable failure) {
+    if (!termination.isDone()) {
+      LOG.error("the mirror stops: {}", Throwables.getRootCause(failure).toString(), failure);
+      termination.completeExceptionally(failure);
+    }
+  }
+
+  /**
+   * Completes after {@link #close}, or exceptionally at a fork, an invalid block or a disk failure.
+   */
+  CompletableFuture<Void> getTermination() {
+    return termination;
+  }
+
+  @Override
+  public void close() {
+    resources.close();
+    termination.complete(null);
+  }
+}

@@ -1,0 +1,79 @@
+package coop.cirrane.cli.mirror;
+
+import coop.cirrane.core.api.ApiException;
+import coop.cirrane.core.api.ErrorCode;
+import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.node.api.LedgerGateway;
+import coop.cirrane.node.api.PresentTime;
+import coop.cirrane.node.mirror.MirrorLedger;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/**
+ * Lets the read routes answer as of a mirror's verified head. Its barrier sends no request: it
+ * waits for the heads that the sources have shown already, so that readers put no load on them.
+ */
+final class MirrorGateway extends LedgerGateway {
+  private static final Duration BARRIER_TIMEOUT = Duration.ofMillis(2_500);
+
+  private final MirrorLedger ledger;
+  private final Sources sources;
+  private final CompletableFuture<?> stopped;
+  private final CompletableFuture<?> firstProbes;
+
+  /** {@code stopped} completes when the mirror fails or closes. */
+  MirrorGateway(MirrorLedger ledger, Sources sources, CompletableFuture<?> stopped) {
+    this.ledger = ledger;
+    this.sources = sources;
+    this.stopped = stopped;
+    firstProbes =
+        CompletableFuture.allOf(
+                sources.getAll().stream()
+                    .map(Source::getFirstProbe)
+                    .toArray(CompletableFuture<?>[]::new))
+            .completeOnTimeout(null, BARRIER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public <T> T readState(Function<LedgerState, T> read) {
+    return ledger.readState(read);
+  }
+
+  @Override
+  public PresentTime readPresentTime() {
+    return new PresentTime(
+        System.currentTimeMillis(), ledger.ledger().getFinalizedState().timestampMs(), 0);
+  }
+
+  @Override
+  public void awaitBarrier() {
+    var _ = firstProbes.join();
+    long height = sources.getHeight();
+    try {
+      if (!ledger.awaitHeight(height, BARRIER_TIMEOUT)) {
+        throw new ApiException(
+            ErrorCode.UNAVAILABLE,
+            "this mirror is catching up: it has verified %d of %d blocks"
+                .formatted(ledger.getHeadHeight(), height));
+      }
+    } catch (InterruptedException e) {
+      throw new CompletionException(e);
+    }
+    if (stopped.isDone()) {
+      throw new ApiException(ErrorCode.UNAVAILABLE, "this mirror has stopped");
+    }
+    if (ledger.getHeadHeight() == 0 && !sources.isAnyAnswering()) {
+      throw new ApiException(
+          ErrorCode.UNAVAILABLE, "this mirror has no block, and no source answers");
+    }
+  }
+
+  @Override
+  public void requestEmptyBlock() {
+    long knownEpoch = ledger.ledger().getFinalizedState().epoch().number();
+    sources.getAll().forEach(source -> source.requestEmptyBlock(knownEpoch));
+  }
+}

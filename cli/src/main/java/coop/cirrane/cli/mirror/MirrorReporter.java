@@ -1,0 +1,99 @@
+package coop.cirrane.cli.mirror;
+
+import coop.cirrane.core.api.BallotHealth;
+import coop.cirrane.core.api.ClusterStatus;
+import coop.cirrane.core.api.MirrorStatus;
+import coop.cirrane.core.api.VersionStatus;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.Release;
+import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.node.mirror.MirrorLedger;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** Derives a mirror's status and metrics. Thread-safe. */
+record MirrorReporter(MirrorLedger ledger, Sources sources) {
+  private static final String NODE_ID = "mirror";
+
+  ClusterStatus collectStatus() {
+
+    boolean isCurrent = isCurrent();
+    Epoch epoch = ledger.readState(LedgerState::epoch);
+    return new ClusterStatus(
+        explainProgress(isCurrent),
+        NODE_ID,
+        isCurrent ? "mirroring" : "catching_up",
+        epoch.number(),
+        "",
+        ledger.getHeadHeight(),
+        0,
+        ledger.readState(LedgerState::getOpenProposalCount),
+        0,
+        epoch.snapshot().totalWeight(),
+        List.of(),
+        List.of(),
+        List.of(),
+        VersionStatus.create(epoch, Release.CURRENT, Map.of()),
+        new BallotHealth(false, false, false, 0, 0, 0),
+        null,
+        null,
+        new MirrorStatus(
+            isCurrent, ledger.archive().getLedgerSize(), getHeadTimeMs(), sources.describe()));
+  }
+
+  private boolean isCurrent() {
+    long dueHeight = sources.getDueHeight();
+    long height = ledger.getHeadHeight();
+    return sources.isAnyAnswering()
+        && height >= dueHeight
+        && (dueHeight > 0 || height >= sources.getHeight());
+  }
+
+  private long getHeadTimeMs() {
+    return ledger.archive().findLatestHead().map(head -> head.header().timestampMs()).orElse(0L);
+  }
+
+  private String explainProgress(boolean isCurrent) {
+    if (isCurrent) {
+      return "This mirror has verified every block that its sources have shown.";
+    }
+    return sources.isAnyAnswering()
+        ? "This mirror is catching up: it has verified %d of %d blocks."
+            .formatted(ledger.getHeadHeight(), sources.getHeight())
+        : "No source of this mirror gives a valid answer, so it ends at block %d."
+            .formatted(ledger.getHeadHeight());
+  }
+
+  void registerMetrics(MeterRegistry registry) {
+    addGauge(
+        registry,
+        "current",
+        "1 while a source answers and the mirror holds its head, else 0",
+        () -> isCurrent() ? 1 : 0);
+    addGauge(registry, "height", "The height of the verified head", ledger::getHeadHeight);
+    addGauge(registry, "source.height", "The highest valid head of a source", sources::getHeight);
+    addGauge(
+        registry,
+        "ledger.size",
+        "The entries under the verified head",
+        ledger.archive()::getLedgerSize);
+    addGauge(
+        registry,
+        "head.time.seconds",
+        "The time of the verified head",
+        () -> getHeadTimeMs() / 1e3);
+    addGauge(
+        registry,
+        "failing.sources",
+        "Sources whose last answer was missing or invalid",
+        () -> sources.describe().stream().filter(source -> source.fault() != null).count());
+  }
+
+  private static void addGauge(
+      MeterRegistry registry, String name, String description, Supplier<Number> getValue) {
+    Gauge.builder("cirrane.mirror." + name, getValue).description(description).register(registry);
+  }
+}

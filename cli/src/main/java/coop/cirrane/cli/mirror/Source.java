@@ -1,0 +1,231 @@
+package coop.cirrane.cli.mirror;
+
+import static coop.cirrane.core.receipt.VerificationException.check;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Throwables;
+import coop.cirrane.client.ChainFeed;
+import coop.cirrane.client.ClientContext;
+import coop.cirrane.core.api.HeadResponse;
+import coop.cirrane.core.api.MirrorStatus;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.ChainSegment;
+import coop.cirrane.core.block.EpochTransition;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.receipt.ReceiptVerifier;
+import coop.cirrane.crypto.NativeSignatureScheme;
+import coop.cirrane.node.mirror.MirrorLedger;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One URL that a mirror follows, with the heads that it has shown. Thread-safe. */
+final class Source implements AutoCloseable {
+  /** How long a source may hold a request for blocks that it lacks. */
+  static final Duration BLOCK_WAIT = Duration.ofSeconds(1);
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration RECENT_HEAD_AGE = Duration.ofSeconds(1);
+  private static final int MAX_FAULT_LENGTH = 300;
+  private static final Logger LOG = LoggerFactory.getLogger(Source.class);
+
+  private final URI url;
+  private final Genesis genesis;
+
+  /** Of this source alone, so that its answers cannot occupy the threads that verify another's. */
+  private final ClientContext context;
+
+  private final ChainFeed feed;
+  private final CompletableFuture<Boolean> firstProbe = new CompletableFuture<>();
+  private final AtomicBoolean isRequestingBlock = new AtomicBoolean();
+
+  /**
+   * The verified heads that await their comparison: per epoch, one inner head and then the closing
+   * one.
+   */
+  private final NavigableMap<Long, Head> uncomparedHeads = new TreeMap<>();
+
+  /** Of this source alone: a shared one would refuse the epochs of a second branch as invalid. */
+  private ReceiptVerifier verifier;
+
+  private boolean isProbing;
+  private long height;
+  private long dueHeight;
+  private @Nullable String headFault = "no answer yet";
+  private @Nullable String blockFault;
+
+  Source(URI url, Genesis genesis, @Nullable Path caFile) {
+    this.url = url;
+    this.genesis = genesis;
+    verifier = createVerifier();
+    context = new ClientContext(createVerifier(), 1, 1, caFile);
+    feed = new ChainFeed(context, url);
+  }
+
+  private ReceiptVerifier createVerifier() {
+    return new ReceiptVerifier(NativeSignatureScheme.INSTANCE, genesis);
+  }
+
+  URI getUrl() {
+    return url;
+  }
+
+  /**
+   * Asks for the head, unless the previous request is still running. Call it at a fixed interval.
+   */
+  synchronized void startProbe() {
+    dueHeight = height;
+    if (!isProbing) {
+      isProbing = true;
+      // The first answer holds every transition.
+      var _ =
+          feed.getLastHead(verifier, headFault != null ? TIMEOUT : PROBE_TIMEOUT)
+              .whenComplete(this::finishProbe);
+    }
+  }
+
+  private synchronized void finishProbe(
+      @Nullable HeadResponse response, @Nullable Throwable failure) {
+    isProbing = false;
+    if (response == null) {
+      headFault = logFault(headFault, describeFailure(requireNonNull(failure)));
+      verifier = createVerifier();
+
+    } else {
+      if (headFault != null) {
+        // The new verifier may have accepted another branch.
+        uncomparedHeads.clear();
+      }
+      headFault = null;
+      addHeads(response);
+    }
+    firstProbe.complete(true);
+  }
+
+  private void addHeads(HeadResponse response) {
+    Head head = response.head();
+    if (head != null) {
+      for (EpochTransition transition : response.transitions()) {
+        uncomparedHeads.putIfAbsent(
+            2 * transition.closingHead().header().epoch() + 1, transition.closingHead());
+      }
+      uncomparedHeads.putIfAbsent(2 * head.header().epoch(), head);
+      height = Math.max(height, head.header().height());
+    }
+  }
+
+  /**
+   * Throws {@link ForkException} if a head that this source has shown is not on the chain of {@code
+   * ledger}.
+   */
+  void compareHeads(MirrorLedger ledger) throws IOException {
+    for (var first = findUncomparedHead();
+        first != null && ledger.compareHead(first.getValue(), url.toString());
+        first = findUncomparedHead()) {
+      synchronized (this) {
+        uncomparedHeads.remove(first.getKey(), first.getValue());
+      }
+    }
+  }
+
+  private synchronized Map.@Nullable Entry<Long, Head> findUncomparedHead() {
+    return uncomparedHeads.firstEntry();
+  }
+
+  /** The result is empty if the source has no such block, or has failed. */
+  CompletableFuture<Optional<ChainSegment>> fetchBlocks(long fromHeight, Epoch epoch) {
+    return feed.awaitBlocks(fromHeight, epoch, BLOCK_WAIT, TIMEOUT)
+        .thenApply(
+            segment -> {
+              segment.ifPresent(Source::checkHead);
+              return segment;
+            })
+        .handle(
+            (segment, failure) -> {
+              setBlockFault(failure == null ? null : describeFailure(failure));
+              return failure == null ? segment : Optional.<ChainSegment>empty();
+            });
+  }
+
+  /** Retired keys can sign a tail block that misstates the results of its boundary. */
+  private static void checkHead(ChainSegment segment) {
+    BlockHeader last = segment.listHeaders().getLast();
+    check(
+        segment.isTruncated() || segment.head().matchesBlock(last),
+        "the head differs from block %s",
+        last.height());
+  }
+
+  synchronized void setBlockFault(@Nullable String fault) {
+    blockFault = fault == null ? null : logFault(blockFault, fault);
+  }
+
+  private String logFault(@Nullable String previous, String fault) {
+    if (previous == null || !firstProbe.isDone()) {
+      LOG.warn("the source {} fails: {}", url, fault);
+    }
+    return fault;
+  }
+
+  private static String describeFailure(Throwable failure) {
+    return Ascii.truncate(
+        String.valueOf(Throwables.getRootCause(failure).getMessage()), MAX_FAULT_LENGTH, "...");
+  }
+
+  /** Passes a reader's request for a recent head on, unless an earlier one is still running. */
+  void requestEmptyBlock(long knownEpoch) {
+    if (isRequestingBlock.compareAndSet(false, true)) {
+      var _ =
+          feed.requestRecentHead(RECENT_HEAD_AGE, knownEpoch, PROBE_TIMEOUT)
+              .whenComplete((_, _) -> isRequestingBlock.set(false));
+    }
+  }
+
+  /** Completes at the first answer or failure. */
+  CompletableFuture<Boolean> getFirstProbe() {
+    return firstProbe;
+  }
+
+  /** Returns the height of the highest valid head that this source has shown. */
+  synchronized long getHeight() {
+    return height;
+  }
+
+  /** Returns that height as it was before the last probe, by when any working source has it too. */
+  synchronized long getDueHeight() {
+    return dueHeight;
+  }
+
+  synchronized boolean isAnswering() {
+    return headFault == null;
+  }
+
+  synchronized boolean hasBlockFault() {
+    return blockFault != null;
+  }
+
+  synchronized MirrorStatus.Source describe(boolean isActive) {
+    return new MirrorStatus.Source(
+        url.toString(), height, isActive, headFault != null ? headFault : blockFault);
+  }
+
+  @Override
+  public void close() {
+    feed.close();
+    context.close();
+  }
+}

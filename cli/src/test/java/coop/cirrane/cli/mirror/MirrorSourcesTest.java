@@ -1,0 +1,250 @@
+package coop.cirrane.cli.mirror;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coop.cirrane.cli.CommandProcess;
+import coop.cirrane.cli.CommandResult;
+import coop.cirrane.cli.ExitCode;
+import coop.cirrane.cli.mirror.StubSource.Behavior;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.RulesVersion;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.core.range.RangeRecord;
+import coop.cirrane.ledger.InMemoryLedgerStore;
+import coop.cirrane.ledger.TestChain;
+import coop.cirrane.ledger.TestNetwork;
+import coop.cirrane.ledger.engine.BlockExecutor;
+import coop.cirrane.ledger.engine.BlockOutcome;
+import coop.cirrane.ledger.engine.EngineChain;
+import coop.cirrane.node.TestSupport;
+import coop.cirrane.node.mirror.ForkException;
+import coop.cirrane.node.runtime.ForkReport;
+import coop.cirrane.node.runtime.Resources;
+import coop.cirrane.node.storage.LedgerStorage;
+import coop.cirrane.node.storage.RandomLedger;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A mirror of stub sources that serve validly signed branches of one genesis. */
+class MirrorSourcesTest {
+  private final TestNetwork network =
+      TestNetwork.createNative(100, 100, 100, 100).withRulesVersion(RulesVersion.FOURTH);
+  private final Resources resources = new Resources();
+  @TempDir private Path directory;
+
+  @AfterEach
+  void closeResources() {
+    resources.close();
+  }
+
+  /** Branches differ from their second block on, because each proposal has a new nonce. */
+  private EngineChain createBranch(int decisionCount, boolean changesEpoch) {
+    EngineChain chain = new EngineChain(network, new InMemoryLedgerStore());
+    chain.commitFences(chain.listNodeIndexes());
+    if (changesEpoch) {
+      chain.applyGovernance(
+          chain.createProposal(
+              ProposalType.WEIGHT_CHANGE,
+              TestNetwork.getNodeId(0),
+              String.valueOf(100 + decisionCount)));
+    }
+    for (int count = 0; count < decisionCount; count++) {
+      chain.vote(
+          chain.openProposals(chain.createPlainProposal(60_000)), "y", chain.listNodeIndexes());
+    }
+    return chain;
+  }
+
+  private StubSource startSource(EngineChain chain, Behavior behavior) throws IOException {
+    return resources.add(new StubSource(chain.store(), behavior));
+  }
+
+  private TestMirror startMirror(StubSource... sources) throws IOException {
+    return resources.add(
+        new TestMirror(
+            network.genesis(),
+            directory.resolve("mirror"),
+            Arrays.stream(sources).map(StubSource::getUrl).toArray(URI[]::new)));
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"HONEST", "SENDS_ONE_BLOCK"})
+  void replacesASourceThatLiesOrStalls(Behavior behavior) throws IOException {
+    EngineChain chain = createBranch(5, true);
+    TestMirror mirror =
+        startMirror(startSource(chain, behavior), startSource(chain, Behavior.HONEST));
+
+    mirror.awaitHeight(chain.getState().height());
+
+    assertEquals(
+        chain.store().findLatestHead().orElseThrow().header().ledgerRoot().toHex(),
+        mirror.getJson("/v1/head").get("ledger_root").asText());
+    JsonNode sources = mirror.getJson("/v1/status").at("/mirror/sources");
+    assertTrue(
+        sources.at("/0/fault").isTextual() && sources.at("/1/is_active").asBoolean(),
+        sources.toString());
+  }
+
+  @Test
+  void replacesASourceThatSendsOneBlockAtATime() throws IOException {
+    EngineChain chain = createBranch(20, false);
+    StubSource first = startSource(chain, Behavior.WITHHOLDS_BLOCKS);
+    StubSource second = startSource(chain, Behavior.WITHHOLDS_BLOCKS);
+    TestMirror mirror = startMirror(first, second);
+    TestSupport.waitUntil("the mirror has tried both", () -> second.blockRequestCount.get() > 0);
+    int earlierCount = first.blockRequestCount.get();
+
+    second.behavior = Behavior.HONEST;
+    first.behavior = Behavior.SENDS_ONE_BLOCK;
+    mirror.awaitHeight(chain.getState().height());
+
+    assertTrue(first.blockRequestCount.get() <= earlierCount + 2);
+  }
+
+  @Test
+  void reportsNoAbsenceWhileItLacksBlocksThatASourceHasShown() throws IOException {
+    EngineChain chain = createBranch(1, false);
+    StubSource source = startSource(chain, Behavior.WITHHOLDS_BLOCKS);
+    TestMirror mirror = startMirror(source);
+    String target =
+        "/v1/proposals/"
+            + chain.listOutcomes().getLast().decisions().getFirst().decision().proposalId().toHex()
+            + "/receipt";
+
+    HttpResponse<String> response = mirror.get(target);
+    assertEquals(503, response.statusCode());
+    assertTrue(response.body().contains("verified 0 of 3 blocks"), response.body());
+    assertEquals(503, mirror.get("/v1/ready").statusCode());
+
+    source.behavior = Behavior.HONEST;
+    TestSupport.waitUntil("the mirror is ready", () -> mirror.get("/v1/ready").statusCode() == 200);
+    assertEquals(200, mirror.get(target).statusCode());
+
+    source.close();
+    TestSupport.waitUntil(
+        "the mirror is not ready", () -> mirror.get("/v1/ready").statusCode() == 503);
+    assertEquals(200, mirror.get(target).statusCode());
+    assertEquals(1, mirror.getJson("/v1/entries").get("entries").size());
+  }
+
+  @ParameterizedTest(name = "decisionCount={0}, changesEpoch={1}, isSameSource={2}")
+  @CsvSource({
+    "1,false,false",
+    "2,false,false",
+    "3,false,false",
+    "3,true,false",
+    "3,false,true",
+    "1,true,true"
+  })
+  void stopsAtAForkAndKeepsBothFinalizations(
+      int decisionCount, boolean changesEpoch, boolean isSameSource) throws IOException {
+    EngineChain chain = createBranch(2, changesEpoch);
+    StubSource first = startSource(chain, Behavior.HONEST);
+    StubSource second = startSource(chain, Behavior.HONEST);
+    TestMirror mirror = startMirror(first, second);
+    mirror.awaitHeight(chain.getState().height());
+
+    (isSameSource ? first : second).store = createBranch(decisionCount, changesEpoch).store();
+
+    assertInstanceOf(ForkException.class, mirror.awaitFailure());
+    mirror.close();
+    Path forkFile = directory.resolve("mirror/fork.json");
+    ForkReport report = Json.readFile(forkFile, ForkReport.class);
+    assertNotEquals(report.first().blockHash(), report.second().blockHash());
+    if (report.first().view() == report.second().view()) {
+      Path genesisFile = directory.resolve("genesis.json");
+      Json.writeFile(genesisFile, network.genesis());
+      assertEquals(
+          400,
+          CommandResult.runCommand("evidence", "blame", forkFile, "--genesis", genesisFile)
+              .getJson()
+              .get("offender_weight")
+              .asInt());
+    }
+    String message =
+        assertThrows(IllegalArgumentException.class, () -> startMirror(first)).getMessage();
+    assertTrue(message.contains("conflicting finalizations"), message);
+  }
+
+  @Test
+  void storesNoFinalBlockWithAFalseBallotAndExitsWithOne() throws Exception {
+    EngineChain chain = createBranch(1, false);
+    long number = chain.openProposals(chain.createPlainProposal(60_000));
+    RangeRecord signed = chain.signRecord(number, "n", 0, 1, 2);
+    BlockExecutor executor = chain.startBlock();
+    assertEquals(
+        Optional.empty(),
+        executor.addRecord(
+            new RangeRecord(
+                signed.anchor(), EngineChain.parseChoices(number, "y"), signed.attestation())));
+    BlockOutcome outcome = executor.build(chain.getState().view() + 1, 0);
+    chain
+        .engine()
+        .commit(outcome, Optional.of(chain.signHead(outcome.epoch(), outcome.block().header())));
+    Path genesisFile = directory.resolve("genesis.json");
+    Json.writeFile(genesisFile, network.genesis());
+    Path data = directory.resolve("mirror");
+
+    try (CommandProcess process =
+        new CommandProcess(
+            directory,
+            List.of(
+                "mirror",
+                "--node",
+                startSource(chain, Behavior.HONEST).getUrl().toString(),
+                "--genesis",
+                genesisFile.toString(),
+                "--data-dir",
+                data.toString(),
+                "--listen",
+                TestSupport.reserveAddress(resources)))) {
+      process.assertExitCode(ExitCode.NEGATIVE_RESULT);
+      assertTrue(
+          process.readOutput().contains("block 5 holds an invalid signature"),
+          process.readOutput());
+    }
+    try (LedgerStorage storage =
+        LedgerStorage.open(data, network.genesis(), network.scheme(), _ -> {})) {
+      assertEquals(4, storage.getLedger().getFinalizedState().height());
+    }
+  }
+
+  @Test
+  void followsALedgerThroughItsUpgrade() throws IOException {
+    TestNetwork legacyNetwork = TestNetwork.createNative(100, 100, 100, 100);
+    TestChain legacy = new TestChain(legacyNetwork);
+    legacy.approveProposals(legacy.createProposal(ProposalType.DISPATCH_RULE, "old", "1"));
+    EngineChain chain = RandomLedger.upgradeChain(legacy);
+    chain.commitFences(chain.listNodeIndexes());
+    chain.vote(
+        chain.openProposals(chain.createPlainProposal(60_000)), "y", chain.listNodeIndexes());
+
+    TestMirror mirror =
+        resources.add(
+            new TestMirror(
+                legacyNetwork.genesis(), directory, startSource(chain, Behavior.HONEST).getUrl()));
+    mirror.awaitHeight(chain.getState().height());
+
+    assertEquals(
+        chain.getState().ledgerSize(),
+        mirror.getJson("/v1/entries?ballots=true").get("entries").size());
+  }
+}

@@ -1,0 +1,87 @@
+package coop.cirrane.cli.mirror;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coop.cirrane.core.epoch.Genesis;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.node.TestSupport;
+import coop.cirrane.node.config.ApiConfig;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+
+/** A mirror in the test's process. */
+final class TestMirror implements AutoCloseable {
+  final Mirror mirror;
+  private final HttpClient client =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  TestMirror(Genesis genesis, Path directory, URI... sourceUrls) throws IOException {
+    mirror =
+        new Mirror(
+            new Mirror.Config(
+                List.of(sourceUrls),
+                genesis,
+                directory,
+                ApiConfig.createDefault("127.0.0.1:" + findFreePort()),
+                null));
+  }
+
+  private static int findFreePort() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    }
+  }
+
+  URI getUrl() {
+    return URI.create("http://127.0.0.1:" + mirror.getAddress().getPort());
+  }
+
+  HttpResponse<String> get(String target) {
+    return send(target, HttpResponse.BodyHandlers.ofString());
+  }
+
+  <T> HttpResponse<T> send(String target, HttpResponse.BodyHandler<T> handler) {
+    return client
+        .sendAsync(HttpRequest.newBuilder(getUrl().resolve(target)).build(), handler)
+        .join();
+  }
+
+  JsonNode getJson(String target) {
+    HttpResponse<String> response = get(target);
+    assertEquals(200, response.statusCode(), response.body());
+    return Json.parse(response.body(), JsonNode.class);
+  }
+
+  long getHeight() {
+    return getJson("/v1/status").get("finalized_height").asLong();
+  }
+
+  void awaitHeight(long height) {
+    TestSupport.waitUntil(
+        "the mirror has height " + height,
+        () -> mirror.getTermination().getNow(null) == null && getHeight() >= height);
+  }
+
+  Throwable awaitFailure() {
+    return assertThrows(
+            ExecutionException.class, () -> mirror.getTermination().get(90, TimeUnit.SECONDS))
+        .getCause();
+  }
+
+  @Override
+  public void close() {
+    client.shutdownNow();
+    mirror.close();
+  }
+}

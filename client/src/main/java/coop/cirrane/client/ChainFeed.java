@@ -1,0 +1,104 @@
+package coop.cirrane.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import coop.cirrane.core.api.HeadResponse;
+import coop.cirrane.core.api.Urls;
+import coop.cirrane.core.block.ChainSegment;
+import coop.cirrane.core.block.SegmentVerifier;
+import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.receipt.ReceiptVerifier;
+import coop.cirrane.crypto.NativeSignatureScheme;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The heads and the final blocks of one node, for a caller that keeps its own copy of the chain and
+ * compares branches. A call makes one attempt, and starts no read barrier. Thread-safe.
+ */
+public final class ChainFeed implements AutoCloseable {
+  private final RequestExecutor requests;
+  private final SegmentVerifier segmentVerifier =
+      new SegmentVerifier(NativeSignatureScheme.INSTANCE);
+
+  public ChainFeed(ClientContext context, URI node) {
+    Urls.checkServerUrl("a node's URL", node);
+    requests = new RequestExecutor(context, context.selectEventLoop(), List.of(node));
+  }
+
+  /** Returns whether a node that has later blocks would have sent more than {@code segment}. */
+  public static boolean isShort(ChainSegment segment) {
+    return SegmentFetch.isShort(segment.blocks());
+  }
+
+  /** Returns the node's last head, with the transitions that {@code verifier} lacked. */
+  public CompletableFuture<HeadResponse> getLastHead(ReceiptVerifier verifier, Duration timeout) {
+    RequestTarget target =
+        new RequestTarget("/v1/head")
+            .add("allow_stale", true)
+            .add("known_epoch", verifier.getLatestEpoch().number());
+    return requests.execute(
+        new Query<>(
+            _ -> target.toGet(),
+            Duration.ZERO,
+            body ->
+                AnswerVerifier.verifyFinalization(
+                    TransitionFetch.parseAnswer(body, HeadResponse.class), verifier),
+            RefusalRule.SINGLE_ATTEMPT),
+        timeout);
+  }
+
+  /**
+   * Returns final blocks from {@code fromHeight} on, or none if the node gets none within {@code
+   * wait}.
+   *
+   * @param epoch the epoch of the block at {@code fromHeight}
+   */
+  public CompletableFuture<Optional<ChainSegment>> awaitBlocks(
+      long fromHeight, Epoch epoch, Duration wait, Duration timeout) {
+    checkArgument(wait.toMillis() > 0, "wait must be at least 1 ms, got %s", wait);
+    RequestTarget target =
+        new RequestTarget("/v1/blocks")
+            .add("from_height", fromHeight)
+            .add("wait_ms", wait.toMillis());
+    SegmentFetch fetch = new SegmentFetch(segmentVerifier, fromHeight, epoch);
+    Query.PageCheck<Optional<ChainSegment>> verifyFinality =
+        (segment, fetchBody) ->
+            segment.isEmpty()
+                ? CompletableFuture.completedFuture(segment)
+                : fetch.verifyFinality(segment.get(), fetchBody).thenApply(Optional::of);
+    return requests.execute(
+        new Query<Optional<ChainSegment>>(
+                _ -> target.toGet(),
+                wait,
+                body ->
+                    body.length == 0
+                        ? Optional.empty()
+                        : Optional.of(AnswerVerifier.decodeBlocks(body, fromHeight)),
+                RefusalRule.SINGLE_ATTEMPT)
+            .withPageCheck(() -> verifyFinality),
+        timeout);
+  }
+
+  /**
+   * Makes the node ask for an empty block if its head is older than half of {@code maxAge}. This
+   * call runs a barrier.
+   */
+  public CompletableFuture<Boolean> requestRecentHead(
+      Duration maxAge, long knownEpoch, Duration timeout) {
+    RequestTarget target =
+        new RequestTarget("/v1/head")
+            .add("max_age_ms", maxAge.toMillis())
+            .add("known_epoch", knownEpoch);
+    return requests.execute(
+        new Query<>(_ -> target.toGet(), timeout, _ -> true, RefusalRule.SINGLE_ATTEMPT), timeout);
+  }
+
+  @Override
+  public void close() {
+    requests.close();
+  }
+}
