@@ -179,9 +179,9 @@ public final class BenchReport {
         Math.max(drainMs.asDouble(), computeRecoveryMs(isDecidable.negate(), resumeMs, limitMs)));
   }
 
-  /** Returns the time from the start of the load until its p99 stays below {@code limitMs}. */
-  public double computeRecoveryMs(long limitMs) {
-    return computeRecoveryMs(_ -> true, 0, limitMs);
+  /** Returns the time from {@code fromMs} until the load's p99 stays below {@code limitMs}. */
+  public double computeRecoveryMs(long fromMs, long limitMs) {
+    return computeRecoveryMs(_ -> true, fromMs, limitMs);
   }
 
   /**

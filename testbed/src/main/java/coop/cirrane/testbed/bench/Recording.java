@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -96,5 +97,10 @@ public record Recording(
         errorCounts,
         List.copyOf(nodes.values()),
         shards.stream().flatMap(shard -> shard.generators.stream()).toList());
+  }
+
+  /** Returns whether the generators submitted to one of {@code nodeIds}. */
+  public boolean hasAnyNode(Set<String> nodeIds) {
+    return nodes.stream().map(NodeTrace::nodeId).anyMatch(nodeIds::contains);
   }
 }

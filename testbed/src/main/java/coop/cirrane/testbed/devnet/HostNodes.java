@@ -6,10 +6,12 @@ import com.google.common.collect.Lists;
 import coop.cirrane.node.config.NodeInitializer;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Properties;
 
 /** The node processes of this machine, for a program that causes faults. */
 public final class HostNodes {
@@ -80,6 +82,19 @@ public final class HostNodes {
       shell.getOutputStream().close();
       shell.onExit().join();
     };
+  }
+
+  /** Returns the bytes that the node's process has sent to the block layer since its start. */
+  public long readWrittenBytes(DevnetNode node) throws IOException {
+    NodeProcess process =
+        supervisor
+            .findProcess(node)
+            .orElseThrow(() -> new IOException(node.nodeId() + " has no process"));
+    var counters = new Properties();
+    try (var input = Files.newInputStream(Path.of("/proc", Long.toString(process.pid()), "io"))) {
+      counters.load(input);
+    }
+    return Long.parseLong(counters.getProperty("write_bytes"));
   }
 
   /** Returns the nodes that have no process. */

@@ -1,6 +1,7 @@
 package coop.cirrane.testbed.scenario;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import coop.cirrane.cli.weights.WeightTable;
 import coop.cirrane.core.api.NodeDiagnostics;
@@ -12,19 +13,17 @@ import coop.cirrane.testbed.devnet.NodeProber;
 import coop.cirrane.testbed.devnet.NodeProcess;
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Starts the nodes of one host and causes their part of each fault. */
 record NodeRole(
-    Timetable timetable,
-    Genesis genesis,
-    HostNodes host,
-    Optional<String> delayCommand,
-    RunLog log) {
+    Timetable timetable, Genesis genesis, HostNodes host, ScheduleOptions options, RunLog log) {
   private static final int THROTTLE_PERCENT = 40;
   private static final int DELAY_MS = 500;
+  private static final int SYNC_MS = 5;
+  private static final long READINESS_POLL_MS = 100;
 
   void run() throws IOException, InterruptedException {
     Timetable.sleepUntil(timetable.startMs());
@@ -43,6 +42,10 @@ record NodeRole(
       killLeaders(step);
     } else if (step.fault() == Step.Fault.STALL) {
       stallNodes(step);
+    } else if (step.fault() == Step.Fault.ROLLING_RESTART) {
+      restartInTurn(step);
+    } else if (step.name().equals(Step.MEAN_RATE)) {
+      measureWrites(step);
     } else if (!nodes.isEmpty()) {
       Timetable.sleepUntil(step.getFaultStartMs());
       causeFault(step, nodes);
@@ -68,10 +71,13 @@ record NodeRole(
           holdFault(step, "throttled", nodes);
         }
       }
-      case DELAY -> {
-        runDelayCommand(DELAY_MS);
-        holdFault(step, "delayed", nodes);
-        runDelayCommand(0);
+      case DELAY -> holdCommandFault(step, DELAY_MS, "delayed", nodes);
+      case PARTITION -> holdCommandFault(step, 1, "cut off", nodes);
+      case SLOW_SYNC -> holdCommandFault(step, SYNC_MS, "slowed the syncs of", nodes);
+      case RESTART -> {
+        host.signalNodes(NodeProcess.Signal.STOP, nodes);
+        holdFault(step, "paused", nodes);
+        restartNode(step, nodes.getFirst(), NodeProcess.Signal.KILL);
       }
       default -> {}
     }
@@ -98,16 +104,67 @@ record NodeRole(
     Timetable.sleepUntil(step.getFaultEndMs());
   }
 
-  private void runDelayCommand(int delayMs) throws IOException, InterruptedException {
+  private void holdCommandFault(Step step, int argument, String verb, List<DevnetNode> nodes)
+      throws IOException, InterruptedException {
+    String command = options.findCommand(step.fault()).orElseThrow();
+    runCommand(command, argument);
+    holdFault(step, verb, nodes);
+    runCommand(command, 0);
+  }
+
+  private static void runCommand(String command, int argument)
+      throws IOException, InterruptedException {
     int exitCode =
-        new ProcessBuilder(delayCommand.orElseThrow(), Integer.toString(delayMs))
+        new ProcessBuilder(command, Integer.toString(argument))
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start()
             .waitFor();
     if (exitCode != 0) {
-      throw new IOException("--delay-command " + delayMs + " exited with " + exitCode);
+      throw new IOException(command + " " + argument + " exited with " + exitCode);
     }
+  }
+
+  private void restartInTurn(Step step) throws IOException, InterruptedException {
+    Map<String, DevnetNode> nodesById = Maps.uniqueIndex(host.getNodes(), DevnetNode::nodeId);
+    for (Outages.Outage outage : timetable.listOutages(step)) {
+      DevnetNode node = nodesById.get(outage.nodeId());
+      if (node != null) {
+        Timetable.sleepUntil(step.startMs() + outage.startMs());
+        log.addFault(step, "restarted " + node.nodeId());
+        restartNode(step, node, NodeProcess.Signal.TERM);
+      }
+    }
+  }
+
+  /** A node is ready once its fence is final, and signs ballots from then on. */
+  private void restartNode(Step step, DevnetNode node, NodeProcess.Signal signal)
+      throws IOException, InterruptedException {
+    host.signalNodes(signal, List.of(node));
+    try (NodeProber prober = new NodeProber(genesis)) {
+      long startMs = System.currentTimeMillis();
+      host.startNodes(List.of(node));
+      while (prober.probeNode(node).join().filter(NodeProber::isReady).isEmpty()) {
+        if (System.currentTimeMillis() - startMs > Timetable.PROPOSAL_TIMEOUT.toMillis()) {
+          throw new IOException(
+              "%s is not ready %d s after its start"
+                  .formatted(node.nodeId(), Timetable.PROPOSAL_TIMEOUT.toSeconds()));
+        }
+        Thread.sleep(READINESS_POLL_MS);
+      }
+      log.addMeasurement(
+          step, RunLog.Kind.START_MS, node.nodeId(), System.currentTimeMillis() - startMs);
+    }
+  }
+
+  /** Measures the host's first node. */
+  private void measureWrites(Step step) throws IOException, InterruptedException {
+    DevnetNode node = host.getNodes().getFirst();
+    Timetable.sleepUntil(step.startMs());
+    long initialBytes = host.readWrittenBytes(node);
+    Timetable.sleepUntil(step.getEndMs());
+    log.addMeasurement(
+        step, RunLog.Kind.WRITTEN_BYTES, node.nodeId(), host.readWrittenBytes(node) - initialBytes);
   }
 
   /** All hosts ask their own nodes at the same time, and the one that has the leader kills it. */

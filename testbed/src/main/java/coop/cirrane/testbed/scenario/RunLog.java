@@ -20,13 +20,22 @@ final class RunLog {
   private final Output output;
   private boolean hasErrors;
 
-  /** One line of the file. {@code step} is empty outside a step. */
-  record Event(long timeMs, String step, Kind kind, String text) {}
+  /**
+   * One line of the file.
+   *
+   * @param step empty outside a step
+   * @param value 0 unless the event is a measurement, whose {@code text} is a node ID
+   */
+  record Event(long timeMs, String step, Kind kind, String text, long value) {}
 
   enum Kind {
     FAULT,
     NOTE,
-    ERROR
+    ERROR,
+    /** The milliseconds from the start of a node until it is ready. */
+    START_MS,
+    /** The bytes that a node wrote to its disk during the step. */
+    WRITTEN_BYTES
   }
 
   /** Work whose failure must not stop the rest of the run. */
@@ -40,15 +49,19 @@ final class RunLog {
   }
 
   void addFault(Step step, String text) {
-    addEvent(new Event(System.currentTimeMillis(), step.name(), Kind.FAULT, text));
+    addEvent(new Event(System.currentTimeMillis(), step.name(), Kind.FAULT, text, 0));
   }
 
   void addNote(String stepName, String text) {
-    addEvent(new Event(System.currentTimeMillis(), stepName, Kind.NOTE, text));
+    addEvent(new Event(System.currentTimeMillis(), stepName, Kind.NOTE, text, 0));
   }
 
   void addError(String stepName, String text) {
-    addEvent(new Event(System.currentTimeMillis(), stepName, Kind.ERROR, text));
+    addEvent(new Event(System.currentTimeMillis(), stepName, Kind.ERROR, text, 0));
+  }
+
+  void addMeasurement(Step step, Kind kind, String nodeId, long value) {
+    addEvent(new Event(System.currentTimeMillis(), step.name(), kind, nodeId, value));
   }
 
   private synchronized void addEvent(Event event) {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -100,14 +101,25 @@ record RunResults(
     List<Outages.Outage> outages = timetable.listOutages(step);
     BenchReport report = new BenchReport(Recording.merge(shards), answers, new Outages(outages));
     ObjectNode result = report.toJson();
-    if (step.fault() == Step.Fault.PAUSE) {
+    Set<String> stoppedIds =
+        outages.stream().map(Outages.Outage::nodeId).collect(Collectors.toSet());
+    if (step.fault() == Step.Fault.PAUSE || step.fault() == Step.Fault.RESTART) {
       result.setAll(
           report.summarizePause(
-              outages.stream().map(Outages.Outage::nodeId).collect(Collectors.toSet()),
-              outages.getFirst().endMs(),
-              ScenarioReport.RECOVERED_AFTER_PAUSE_MS));
+              stoppedIds, outages.getFirst().endMs(), ScenarioReport.RECOVERED_AFTER_PAUSE_MS));
+    } else if (step.fault() == Step.Fault.PARTITION) {
+      long endMs = outages.getFirst().endMs();
+      List<Recording> connectedShards =
+          shards.stream().filter(shard -> !shard.hasAnyNode(stoppedIds)).toList();
+      if (!connectedShards.isEmpty()) {
+        result.setAll(
+            new BenchReport(Recording.merge(connectedShards), answers, new Outages(outages))
+                .summarizePause(stoppedIds, endMs, ScenarioReport.REQUIRED_UNANIMOUS_MS));
+      }
+      result.put(
+          "recovery_ms", report.computeRecoveryMs(endMs, ScenarioReport.REQUIRED_UNANIMOUS_MS));
     } else if (name.equals(Step.AFTER_OVERLOAD)) {
-      result.put("recovery_ms", report.computeRecoveryMs(ScenarioReport.REQUIRED_DELAYED_MS));
+      result.put("recovery_ms", report.computeRecoveryMs(0, ScenarioReport.REQUIRED_DELAYED_MS));
     }
     resultsByStep.put(name, result);
     checkResult(step, name, result);
@@ -134,6 +146,12 @@ record RunResults(
         && listFaults(step.name()).size() < Math.max(1, timetable.listAffectedNodes(step).size())) {
       problems.add(name + ": the hosts' events do not show the whole fault");
     }
+  }
+
+  LongStream streamMeasurements(String stepName, RunLog.Kind kind) {
+    return events.stream()
+        .filter(event -> event.kind() == kind && event.step().equals(stepName))
+        .mapToLong(RunLog.Event::value);
   }
 
   List<String> listFaults(String stepName) {

@@ -5,25 +5,36 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.ImmutableMap;
 import coop.cirrane.cli.Output;
+import coop.cirrane.testbed.votes.VotePattern;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Puts the figures of a run beside their targets, which are for 600 nodes. */
 final class ScenarioReport {
+  static final int REQUIRED_UNANIMOUS_MS = 400;
   static final int REQUIRED_DELAYED_MS = 500;
   static final int RECOVERED_AFTER_PAUSE_MS = 1_000;
 
   private static final double MAX_PEAK_P99_MS = 1_000;
+
+  /** From this size on, the latencies of these scenarios count as scenario 18, with 25% more. */
+  private static final int LARGE_NODE_COUNT = 1_000;
+
+  private static final Set<Integer> SCALED_SCENARIOS = Set.of(1, 2, 3, 6);
+
+  /** A fault that acts on more nodes is not listed. */
+  private static final int MAX_LISTED_FAULT_COUNT = 6;
 
   private final RunResults results;
   private final ArrayNode figures = Output.createArray();
 
   ScenarioReport(RunResults results) {
     this.results = results;
-    addLatency(1, "unanimous", 400, 250);
+    addLatency(1, "unanimous", REQUIRED_UNANIMOUS_MS, 250);
     addLatency(2, "independent", 450, 300);
     addLatency(2, "blocs", 450, 300);
     addLatency(3, "delayed", REQUIRED_DELAYED_MS, 300);
@@ -37,8 +48,9 @@ final class ScenarioReport {
     List.of("throttle", "delay", "kill-leader").forEach(step -> addLatency(8, step, 550, 400));
     addLatency(9, "flood", 500, 400);
     addLatency(10, "cold", 550, 400);
-    addLatency(12, "mean-rate", 280, 200);
-    addPeakRate();
+    addLatency(12, Step.MEAN_RATE, 280, 200);
+    addPeakRate(VotePattern.INDEPENDENT, Step.PEAK_PREFIX, 10_000, 20_000);
+    addPeakRate(VotePattern.DELAYED, Step.DELAYED_PEAK_PREFIX, 6_000, 10_000);
     addWorst(
         14,
         List.of("unanimous", "independent", "blocs", "delayed"),
@@ -49,6 +61,35 @@ final class ScenarioReport {
     addLatency(16, Step.STALL, 500, 400);
     addField(17, Step.OVERLOAD, "decisions per second", "/decisions_per_second", 5_400, 9_000);
     addField(17, Step.AFTER_OVERLOAD, "time to recovery, ms", "/recovery_ms", 5_000, 0);
+    addField(
+        19, "partition", "p99 of what the others can decide, ms", "/latency_ms/p99", 1_000, 500);
+    addField(19, "partition", "reconnection to recovery, ms", "/recovery_ms", 15_000, 5_000);
+    for (String step : List.of("restart", "rolling-restart")) {
+      OptionalDouble startMs =
+          results.streamMeasurements(step, RunLog.Kind.START_MS).asDoubleStream().max();
+      addFigure(20, step, "longest time from a start to readiness, ms", startMs, 10_000, 4_000);
+    }
+    addSyncDelay();
+    addWrittenBytes();
+  }
+
+  private void addSyncDelay() {
+    OptionalDouble riseMs =
+        findP99Ms("slow-sync").stream()
+            .flatMap(slowMs -> findP99Ms("independent").stream().map(usualMs -> slowMs - usualMs))
+            .findAny();
+    addFigure(21, "slow-sync", "rise of the p99 over independent, ms", riseMs, 50, 25);
+  }
+
+  private void addWrittenBytes() {
+    long decisionCount =
+        findResult(Step.MEAN_RATE).map(result -> result.path("verified_count").asLong()).orElse(0L);
+    OptionalDouble kilobytes =
+        results
+            .streamMeasurements(Step.MEAN_RATE, RunLog.Kind.WRITTEN_BYTES)
+            .mapToDouble(byteCount -> Math.rint(byteCount / 1e3 / decisionCount))
+            .max();
+    addFigure(22, Step.MEAN_RATE, "KB written per decision", kilobytes, 100, 30);
   }
 
   private Optional<ObjectNode> findResult(String step) {
@@ -68,7 +109,16 @@ final class ScenarioReport {
   }
 
   private void addLatency(int scenario, String step, int required, int goal) {
-    addFigure(scenario, step, "p99 of the worst threshold, ms", findP99Ms(step), required, goal);
+    boolean isScaled =
+        results.timetable().weights().rows().size() >= LARGE_NODE_COUNT
+            && SCALED_SCENARIOS.contains(scenario);
+    addFigure(
+        isScaled ? 18 : scenario,
+        step,
+        "p99 of the worst threshold, ms",
+        findP99Ms(step),
+        isScaled ? required * 5 / 4 : required,
+        isScaled ? required : goal);
   }
 
   private void addField(
@@ -97,10 +147,12 @@ final class ScenarioReport {
     addFigure(scenario, worstStep, metric + " of any node", worst, required, goal);
   }
 
-  private void addPeakRate() {
+  private void addPeakRate(VotePattern votes, String prefix, int required, int goal) {
     List<Step> peaks =
         results.timetable().steps().stream()
-            .filter(step -> step.isPeak() && findResult(step.name()).isPresent())
+            .filter(
+                step ->
+                    step.isPeak() && step.votes() == votes && findResult(step.name()).isPresent())
             .toList();
     OptionalDouble rate =
         peaks.stream()
@@ -110,7 +162,7 @@ final class ScenarioReport {
                         ? step.rate()
                         : 0)
             .max();
-    addFigure(13, "peak-*", "highest tried rate with a p99 under 1 s", rate, 10_000, 20_000);
+    addFigure(13, prefix + "*", "highest tried rate with a p99 under 1 s", rate, required, goal);
   }
 
   /** A goal above the required value means that more is better. */
@@ -148,7 +200,11 @@ final class ScenarioReport {
     results.resultsByStep().forEach((name, result) -> describeStages(stages, name, result));
     ArrayNode events = json.putArray("events");
     results.events().stream()
-        .filter(event -> event.kind() != RunLog.Kind.ERROR && !event.step().equals(Step.STALL))
+        .filter(
+            event ->
+                event.kind() == RunLog.Kind.NOTE
+                    || (event.kind() == RunLog.Kind.FAULT
+                        && results.listFaults(event.step()).size() <= MAX_LISTED_FAULT_COUNT))
         .forEach(
             event ->
                 events
@@ -174,7 +230,9 @@ final class ScenarioReport {
     ImmutableMap.<String, String>builder()
         .put("offered", "/offered_count")
         .put("failed", "/failed_count")
+        .put("refused", "/refused_count")
         .put("wrong", "/wrong_outcome_count")
+        .put("wrong_expiries", "/unexpected_expiry_count")
         .put("p50_ms", "/latency_ms/p50")
         .put("p99_ms", "/latency_ms/p99")
         .put("raw_p99_ms", "/raw_latency_ms/p99")

@@ -111,13 +111,7 @@ final class ScenariosCommand {
                 }));
       }
       if (!nodes.getNodes().isEmpty()) {
-        var role =
-            new NodeRole(
-                timetable,
-                devnet.readGenesis(),
-                nodes,
-                Optional.ofNullable(options.delayCommand),
-                log);
+        var role = new NodeRole(timetable, devnet.readGenesis(), nodes, options, log);
         threads.add(log.startTask("", role::run));
       }
       if (generators.contains(host)) {

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -63,11 +64,18 @@ final class ScheduleOptions {
   @Option(
       names = "--peak-rates",
       split = ",",
-      defaultValue = "6000,10000",
+      defaultValue = "10000",
       paramLabel = "R",
-      description =
-          "The rates that the search for the highest one tries (default: ${DEFAULT-VALUE}).")
+      description = "The highest rates to try under independent votes (default: ${DEFAULT-VALUE}).")
   List<Integer> peakRates;
+
+  @Option(
+      names = "--delayed-peak-rates",
+      split = ",",
+      defaultValue = "6000",
+      paramLabel = "R",
+      description = "The highest rates to try under delayed votes (default: ${DEFAULT-VALUE}).")
+  List<Integer> delayedPeakRates;
 
   @Option(
       names = "--backlog",
@@ -88,22 +96,50 @@ final class ScheduleOptions {
       paramLabel = "PROGRAM",
       description =
           "Run with the argument 500 to delay this host's packets by 500 ms, and with 0 to end that. Without it, the step delay is left out.")
-  @Nullable String delayCommand;
+  private @Nullable String delayCommand;
+
+  @Option(
+      names = "--partition-command",
+      paramLabel = "PROGRAM",
+      description =
+          "Run on each node host of the lightest region, with the argument 1 to cut it off from the other regions, and with 0 to end that. Without it, the step partition is left out.")
+  private @Nullable String partitionCommand;
+
+  @Option(
+      names = "--slow-sync-command",
+      paramLabel = "PROGRAM",
+      description =
+          "Run on each node host, with the argument 5 to make each sync take 5 ms, and with 0 to end that. Without it, the step slow-sync is left out.")
+  private @Nullable String slowSyncCommand;
+
+  /** Returns the program that causes {@code fault}, if it needs one and the user has named it. */
+  Optional<String> findCommand(Step.Fault fault) {
+    return Optional.ofNullable(
+        switch (fault) {
+          case DELAY -> delayCommand;
+          case PARTITION -> partitionCommand;
+          case SLOW_SYNC -> slowSyncCommand;
+          default -> null;
+        });
+  }
 
   long scaleToMs(int seconds) {
     return Math.round(seconds * 1000 * timeScale);
   }
 
   Timetable createTimetable(Devnet devnet) throws IOException {
-    for (int checkedRate : Iterables.concat(List.of(rate), peakRates)) {
+    for (int checkedRate : Iterables.concat(List.of(rate), peakRates, delayedPeakRates)) {
       checkArgument(
           checkedRate >= 1 && checkedRate <= MAX_RATE,
-          "--rate and --peak-rates must be in 1..%s, got %s",
+          "--rate, --peak-rates and --delayed-peak-rates must be in 1..%s, got %s",
           MAX_RATE,
           checkedRate);
     }
     checkArgument(
         Set.copyOf(peakRates).size() == peakRates.size(), "--peak-rates must be distinct");
+    checkArgument(
+        Set.copyOf(delayedPeakRates).size() == delayedPeakRates.size(),
+        "--delayed-peak-rates must be distinct");
     checkArgument(
         drain.toMillis() > DelayedPattern.EXPIRY_INTERVAL_MS,
         "--drain must exceed the %s ms after which proposals of the delayed pattern expire",

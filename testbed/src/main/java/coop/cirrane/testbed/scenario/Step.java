@@ -11,6 +11,8 @@ record Step(
     String name, VotePattern votes, double rate, Fault fault, long startMs, long durationMs) {
   static final int KILL_COUNT = 3;
   static final String PEAK_PREFIX = "peak-";
+  static final String DELAYED_PEAK_PREFIX = PEAK_PREFIX + "delayed-";
+  static final String MEAN_RATE = "mean-rate";
   static final String STALL = "stall";
   static final String OVERLOAD = "overload";
   static final String AFTER_OVERLOAD = "after-overload";
@@ -31,7 +33,15 @@ record Step(
     /** The member with the least load adds four times the rate. */
     FLOOD(0.1, 0.9),
     /** The weight of the heaviest node changes by 1. */
-    EPOCH_CHANGE(0.4, 0.4);
+    EPOCH_CHANGE(0.4, 0.4),
+    /** The lightest region is cut off from the others. */
+    PARTITION(0.05, 0.65),
+    /** Every sync of every node takes 5 ms. */
+    SLOW_SYNC(0, 1),
+    /** The heaviest node pauses, and is then killed and started. */
+    RESTART(0.025, 0.775),
+    /** One node after another is stopped and started, heaviest first. */
+    ROLLING_RESTART(0, 1);
 
     private final double startFraction;
     private final double endFraction;

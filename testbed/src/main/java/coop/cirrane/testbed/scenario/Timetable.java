@@ -3,6 +3,7 @@ package coop.cirrane.testbed.scenario;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import coop.cirrane.cli.weights.WeightTable;
 import coop.cirrane.testbed.bench.Outages;
 import coop.cirrane.testbed.devnet.Devnet;
@@ -12,9 +13,12 @@ import coop.cirrane.testbed.votes.VotePattern;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
@@ -42,6 +46,12 @@ record Timetable(
   private static final int OVERLOAD_FACTOR = 3;
   private static final double STALLED_FRACTION = 0.01;
   private static final long STALL_MS = 1_000;
+  private static final int RESTART_INTERVAL_SECONDS = 15;
+  private static final Set<Fault> COMMAND_FAULTS =
+      Set.of(Fault.DELAY, Fault.PARTITION, Fault.SLOW_SYNC);
+
+  /** Their steps are long, and run only if {@code --steps} names them. */
+  private static final Set<Fault> OPTIONAL_FAULTS = Set.of(Fault.RESTART, Fault.ROLLING_RESTART);
 
   /** When a proposal without a receipt fails, in every step. */
   static final Duration PROPOSAL_TIMEOUT = Duration.ofSeconds(70);
@@ -63,7 +73,7 @@ record Timetable(
   }
 
   /** The steps that can overload the network for good come last. */
-  private static List<Template> listTemplates(ScheduleOptions options) {
+  private static List<Template> listTemplates(ScheduleOptions options, int nodeCount) {
     double rate = options.rate;
     VotePattern unanimous = VotePattern.UNANIMOUS;
     VotePattern delayed = VotePattern.DELAYED;
@@ -73,7 +83,8 @@ record Timetable(
             new Template("unanimous", unanimous, rate, Fault.NONE, 30, 1),
             new Template("blocs", VotePattern.BLOCS, rate, Fault.NONE, 25, 1),
             new Template("independent", VotePattern.INDEPENDENT, rate, Fault.NONE, 25, 2),
-            new Template("mean-rate", unanimous, MEAN_RATE, Fault.NONE, 30, 1),
+            new Template("slow-sync", VotePattern.INDEPENDENT, rate, Fault.SLOW_SYNC, 25, 2),
+            new Template(Step.MEAN_RATE, unanimous, MEAN_RATE, Fault.NONE, 30, 1),
             new Template("throttle", unanimous, rate, Fault.THROTTLE, 25, 2),
             new Template("delay", unanimous, rate, Fault.DELAY, 20, 2),
             new Template(Step.STALL, unanimous, rate, Fault.STALL, 25, 2),
@@ -82,35 +93,49 @@ record Timetable(
             new Template("pause-blocs", VotePattern.BLOCS, rate, Fault.PAUSE, 50, 1),
             new Template("pause-independent", VotePattern.INDEPENDENT, rate, Fault.PAUSE, 50, 2),
             new Template("flood", unanimous, rate, Fault.FLOOD, 25, 2),
+            new Template("partition", unanimous, rate, Fault.PARTITION, 100, 2),
             new Template("delayed", delayed, rate, Fault.NONE, 105, 0),
             new Template("epoch-change", delayed, rate, Fault.EPOCH_CHANGE, 25, 7),
             new Template("pause-delayed", delayed, rate, Fault.PAUSE, 50, 12),
+            new Template("restart", delayed, rate, Fault.RESTART, 240, 12),
+            new Template(
+                "rolling-restart",
+                delayed,
+                rate,
+                Fault.ROLLING_RESTART,
+                nodeCount * RESTART_INTERVAL_SECONDS,
+                12),
             new Template(Step.OVERLOAD, delayed, OVERLOAD_FACTOR * rate, Fault.NONE, 20, 0),
             new Template(Step.AFTER_OVERLOAD, delayed, rate, Fault.NONE, 20, 12));
+    for (int peakRate : options.delayedPeakRates) {
+      templates.add(
+          new Template(Step.DELAYED_PEAK_PREFIX + peakRate, delayed, peakRate, Fault.NONE, 60, 12));
+    }
     for (int peakRate : options.peakRates) {
       templates.add(
-          new Template(Step.PEAK_PREFIX + peakRate, unanimous, peakRate, Fault.NONE, 60, 5));
+          new Template(
+              Step.PEAK_PREFIX + peakRate, VotePattern.INDEPENDENT, peakRate, Fault.NONE, 60, 5));
     }
     return templates;
   }
 
   static Timetable create(ScheduleOptions options, Devnet devnet, long startMs) throws IOException {
-    List<Template> templates = listTemplates(options);
+    WeightTable weights = WeightTable.fromSnapshot(devnet.readGenesis().snapshot());
+    List<Template> templates = listTemplates(options, weights.rows().size());
     List<String> names = Lists.transform(templates, Template::name);
     for (String name : options.stepNames) {
       checkArgument(names.contains(name), "--steps must be among %s, got %s", names, name);
     }
-    checkArgument(
-        options.delayCommand != null || !options.stepNames.contains("delay"),
-        "the step delay needs --delay-command");
     List<Step> steps = new ArrayList<>();
     long timeMs = startMs + options.startup.toMillis();
     long backlogStartMs = 0;
     for (Template template : templates) {
-      if ((!options.stepNames.isEmpty() && !options.stepNames.contains(template.name()))
-          || (template.fault() == Fault.DELAY && options.delayCommand == null)) {
+      if (!isSelected(template, options)) {
         continue;
       }
+      checkArgument(
+          template.fault() != Fault.PARTITION || groupByRegion(weights).size() > 1,
+          "the step partition needs nodes in more than one region");
       if (template.votes() == VotePattern.DELAYED && backlogStartMs == 0) {
         backlogStartMs = timeMs;
         timeMs += options.scaleToMs(BACKLOG_SECONDS);
@@ -134,17 +159,37 @@ record Timetable(
         backlogStartMs,
         options.backlogCount,
         steps.getLast().getEndMs() + options.drain.toMillis(),
-        WeightTable.fromSnapshot(devnet.readGenesis().snapshot()),
+        weights,
         manifest.isLoopback() ? 1 : manifest.listHosts(Host.Role.GENERATOR).size());
+  }
+
+  private static boolean isSelected(Template template, ScheduleOptions options) {
+    boolean isNamed = options.stepNames.contains(template.name());
+    if (COMMAND_FAULTS.contains(template.fault())
+        && options.findCommand(template.fault()).isEmpty()) {
+      checkArgument(!isNamed, "the step %s needs --%s-command", template.name(), template.name());
+      return false;
+    }
+    return isNamed || (options.stepNames.isEmpty() && !OPTIONAL_FAULTS.contains(template.fault()));
+  }
+
+  private static Collection<List<WeightTable.Row>> groupByRegion(WeightTable weights) {
+    return Multimaps.asMap(Multimaps.index(weights.rows(), WeightTable.Row::region)).values();
   }
 
   /** Returns the nodes that the step's fault acts on, if they are known in advance. */
   List<WeightTable.Row> listAffectedNodes(Step step) {
+    if (step.fault() == Fault.PARTITION) {
+      return Collections.min(
+          groupByRegion(weights),
+          Comparator.comparingLong(rows -> rows.stream().mapToLong(WeightTable.Row::weight).sum()));
+    }
     int count =
         switch (step.fault()) {
           case PAUSE, THROTTLE -> 3;
-          case DELAY, EPOCH_CHANGE -> 1;
-          case NONE, KILL_LEADER, STALL, FLOOD -> 0;
+          case DELAY, EPOCH_CHANGE, RESTART -> 1;
+          case SLOW_SYNC, ROLLING_RESTART -> weights.rows().size();
+          case NONE, KILL_LEADER, STALL, FLOOD, PARTITION -> 0;
         };
     return weights.rows().stream()
         .sorted(
@@ -160,9 +205,15 @@ record Timetable(
     long fromMs = step.getFaultStartMs() - step.startMs();
     long toMs = step.getFaultEndMs() - step.startMs();
     List<Outages.Outage> outages = new ArrayList<>();
-    if (step.fault() == Fault.PAUSE) {
+    if (EnumSet.of(Fault.PAUSE, Fault.PARTITION, Fault.RESTART).contains(step.fault())) {
       listAffectedNodes(step)
           .forEach(node -> outages.add(new Outages.Outage(node.nodeId(), fromMs, toMs)));
+    } else if (step.fault() == Fault.ROLLING_RESTART) {
+      long intervalMs = step.durationMs() / weights.rows().size();
+      for (WeightTable.Row node : listAffectedNodes(step)) {
+        long stopMs = outages.size() * intervalMs;
+        outages.add(new Outages.Outage(node.nodeId(), stopMs, stopMs + intervalMs));
+      }
     } else if (step.fault() == Fault.STALL) {
       var random = new SplittableRandom(step.startMs());
       List<WeightTable.Row> nodes = new ArrayList<>(weights.rows());

@@ -117,12 +117,12 @@ class BenchReportTest {
   @Test
   void recoveryEndsWithTheLastSlowSecond() {
     List<Row> rows = createSteadyRows();
-    assertEquals(0, createReport(createRecording(rows)).computeRecoveryMs(900));
+    assertEquals(0, createReport(createRecording(rows)).computeRecoveryMs(0, 900));
     rows.add(new Row(4_200, 1, 67, Samples.FAILED));
-    assertEquals(5_000, createReport(createRecording(rows)).computeRecoveryMs(900));
+    assertEquals(5_000, createReport(createRecording(rows)).computeRecoveryMs(0, 900));
     rows.add(new Row(10_200, 900, 67, PASSED));
     assertEquals(
-        Double.POSITIVE_INFINITY, createReport(createRecording(rows)).computeRecoveryMs(900));
+        Double.POSITIVE_INFINITY, createReport(createRecording(rows)).computeRecoveryMs(0, 900));
   }
 
   @Test

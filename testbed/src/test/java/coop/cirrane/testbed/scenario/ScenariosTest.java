@@ -42,6 +42,25 @@ class ScenariosTest {
   }
 
   @Test
+  void thePartitionCutsOffTheLightestRegion() throws IOException {
+    Path layout = directory.resolve("regions");
+    runCommand(
+            List.of("devnet", "layout", "--dir", layout),
+            "--weights",
+            Files.writeString(
+                directory.resolve("weights.csv"),
+                "node_id,member_id,weight,region\na,a,30,x\nb,b,10,y\nc,c,15,y\nd,d,30,z\ne,e,15,z\n"),
+            "--hosts",
+            Files.writeString(directory.resolve("hosts.csv"), "host,role\na,node\nb,generator\n"))
+        .getJson();
+    List<Object> plan = List.of("scenarios", "plan", "--dir", layout, "--steps", "partition");
+    runCommand(plan).assertBadInput("--partition-command");
+    JsonNode step = runCommand(plan, "--partition-command", "true").getJson().at("/steps/0");
+    assertEquals("b,c", step.path("node_ids").asText());
+    assertEquals(60, step.path("fault_end_s").asInt() - step.path("fault_start_s").asInt());
+  }
+
+  @Test
   void onlyTheOverloadAndThePeaksMayLackReceipts() {
     assertEquals(
         List.of("overload", "peak-6000"),
@@ -81,8 +100,8 @@ class ScenariosTest {
     runCommand(
             List.of("scenarios", "run", "--dir", network, "--output-dir", outputDirectory),
             List.of("--steps", stepNames, "--keep-nodes", "--startup", "8s", "--drain", "2m"),
-            List.of("--time-scale", 0.06, "--delay-command", "true"),
-            List.of("--rate", 30, "--peak-rates", 40, "--backlog", 200))
+            List.of("--time-scale", 0.06, "--delay-command", "true", "--slow-sync-command", "true"),
+            List.of("--rate", 30, "--peak-rates", 40, "--delayed-peak-rates", 40, "--backlog", 200))
         .getJson();
     // The next run would restart a node that has exited, and so hide the exit.
     JsonNode nodes = runCommand("devnet", "status", "--dir", network).getJson();
@@ -103,19 +122,19 @@ class ScenariosTest {
           runSteps(
               network,
               "prompt",
-              "cold,unanimous,blocs,independent,mean-rate,throttle,delay,stall,kill-leader,"
+              "cold,unanimous,blocs,independent,slow-sync,mean-rate,throttle,delay,stall,kill-leader,"
                   + "pause-unanimous,pause-blocs,pause-independent,flood"));
       reports.add(
           runSteps(
               network,
               "delayed",
-              "delayed,epoch-change,pause-delayed,overload,after-overload,peak-40"));
+              "delayed,epoch-change,pause-delayed,overload,after-overload,peak-delayed-40,peak-40"));
     } finally {
       runCommand("devnet", "kill", "--dir", network, "all");
     }
     List<JsonNode> steps =
         reports.valueStream().flatMap(report -> report.path("steps").valueStream()).toList();
-    assertEquals(20, steps.size(), reports.toString());
+    assertEquals(22, steps.size(), reports.toString());
     for (JsonNode step : steps) {
       assertEquals(0, step.path("wrong").asInt(-1), step.toString());
       if (!step.path("step").asText().endsWith(GeneratorRole.FLOOD_SUFFIX)) {
@@ -124,8 +143,17 @@ class ScenariosTest {
     }
     assertTrue(reports.findValues("ballots_per_s").stream().anyMatch(rate -> rate.asInt() > 0));
     assertEquals(
-        List.of(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 12, 13, 14, 15, 16, 17),
+        List.of(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 12, 13, 14, 15, 16, 17, 19, 20, 21, 22),
         reports.findValues("scenario").stream().map(JsonNode::asInt).distinct().sorted().toList());
+    assertEquals(
+        List.of(21, 22),
+        reports
+            .get(0)
+            .path("figures")
+            .valueStream()
+            .filter(figure -> figure.path("scenario").asInt() > 17 && figure.hasNonNull("measured"))
+            .map(figure -> figure.path("scenario").asInt())
+            .toList());
     List<String> events = reports.findValuesAsText("event");
     assertEquals(12, events.stream().filter(event -> event.startsWith("paused")).count());
     assertTrue(events.contains("changed the weight of node-000 to 101"), events.toString());
