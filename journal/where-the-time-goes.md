@@ -5,3 +5,50 @@
 Earlier runs gave medians of each node's stage times. They do not show which nodes a block waits for, nor whether those nodes compute or wait.
 On 600 one-core nodes at 3,000/s, when have half, 90% and all of the nodes passed each stage of a block, what do the cores do meanwhile, and why are
 the last ones last? One machine has the cores for 22 nodes, and no network delay.
+
+## Method
+
+The layout is that of [Performance](../docs/reference/performance.md#method). Every node logged each final block's stages (`CIRRANE_LOG_LEVEL=debug`, about 2 ms of CPU time a second), and
+a sampler on each machine read `/proc/stat` for each node's core and `/proc/PID/task` for its threads every 2 s. Clocks were set against one machine before the run, and had drifted by up to 18 ms after it.
+That step was new: the generators' clocks had been 40 to 67 ms behind the others'. If earlier clusters were alike, their latencies from the deciding answer are too low by that much.
+
+**The limit.** The one-way delays are 15, 25 and 35 ms. With the leader in the middle region, the farthest member's proposal needs 25 ms to reach it, 50 for the opening block and the ballots, 25 for the deciding block, and 35 for each of the two rounds of votes:
+170 ms. From a deciding answer it is 25 + 25 + 35 + 35 = 120 ms. A follower needs 12.3 us per proposal and two pairing checks per block, so 73 ms of CPU time a second at 12 blocks a second; counting delayed ballots adds 24.
+
+## Before the speed work: `99527ed3`
+
+One run at 3,000/s. Times are in ms. A stage counts from the block's timestamp, which a leader chooses when it starts the block. Its cell has the time at which half of the nodes, 90% and the last one
+had passed it, each as the median over the blocks.
+
+| | `unanimous` | `delayed` |
+| --- | --- | --- |
+| **A request: typical; slowest 1%; limit** | **379; 519; 170** | **716; 1,771; 120** |
+| From acceptance to the opening block: mean; p99 | 110; 229 | 294; 842, before the answer |
+| From there to the deciding block | 160; 287 | About 570 from the answer, by subtraction |
+| From there to the commit | 104; 149 | 153; 298 |
+| From there to the receipt | 1; 8 | 21; 282 |
+| Between two blocks of a leader: p50; p99 | 79; 129 | 145; 325 |
+| Changes of leader: gap p50; share of the time | 136; 9% | 318; 19% |
+| The leader has sent the block | 59 | 98 |
+| Received: half; 90%; last | 83; 105; 394 | 140; 201; 1,155 |
+| Executed | 89; 113; 481 | 153; 227; 1,463 |
+| Verified (only nodes in time do that) | 94; 118; 250 | 164; 225; 362 |
+| Synced | 94; 119; 248 | 158; 214; 379 |
+| Notarized | 141; 155; 266 | 228; 253; 422 |
+| Committed | 185; 199; 6,817 | 290; 322; 13,955 |
+| **The long tail, from 90% to the last** | **6.6 s** | **13.6 s** |
+| A core's second, median; 90th percentile of the nodes: computing | 305; 372 (limit 73) | 509; 602 (limit 97) |
+| The kernel: sending, receiving and files | 96; 189 | 96; 228 |
+| Waiting for the disk | 20; 37 | 9; 13 |
+| Lost to other tenants | 47; 226 | 32; 146 |
+| Idle, waiting for the next block or certificate (median) | 506 | 312 |
+| Threads: replica; signatures; collector; policy | 205; 49; 8; 2 | 253; 81; 75; 44 |
+| The replica is runnable, and another thread has the core | 108 | 198 |
+
+**Why the last ones were last.** A slower machine. Nearly every node among the last 1% had no idle time, and had lost 13 to 58% of its core. One that lost 45% was the last for every block, and fell from 7 to 39 s behind: catching up cost it no less than
+following does. The 98 proposals that expired unexpectedly under delayed votes probably hinged on it. No quorum waited for these nodes, but their members' receipts did.
+
+**What follows.** Under prompt votes the nodes mostly wait, for two block intervals and for the votes' hops, so the coordination must change. Under delayed votes they are busy, and 420 ms pass between an answer and the start of the block that records it:
+there each node needs less to do, and a record a shorter path. The tail needs a catch-up that is cheaper than following.
+
+The same run had a longest gap of 1.02 s at a weight change. After the pause of the three heaviest, 2,522 of 150,067 proposals had no receipt, the p99 of the others was 45 s, and nodes reached 1,330 MB.
