@@ -53,3 +53,18 @@ The list of booleans stays deleted. Nine cases of `ProposalFileTest.refusesANumb
 **Cost.** `North` and `Tier 2` need JSON quotes.
 
 **Limit.** `wahr` and `forint 15` have the form of `summer` and `tier 10`. They stay text unless a row of their type, or the key's value, shows otherwise.
+
+## Lower case
+
+`wahr` and `forint 15` have the form of `summer` and `tier 10`, so no rule on forms separates them.
+
+| Option | Result |
+| --- | --- |
+| Refuse every bare cell with a digit | It refuses identifiers such as `CO2` and `zone-15`, which no spreadsheet writes for a number |
+| **Refuse words before an amount in any case, and list the booleans** | Chosen. The list holds no English word. |
+
+**Test.** `ProposalFileTest.refusesAnAmbiguousLowerCaseValueUnlessItHasJsonQuotes` replaces the known-issue test, which asserted that both cells were signed.
+
+**Cost.** `tier 10` and `phase2` need JSON quotes.
+
+**Limit.** A lower-case boolean of a language outside the list is text for a new key. Spreadsheets write booleans in capitals, which are refused in any language.

@@ -50,10 +50,20 @@ final class ValueCells {
   private static final Pattern CAPITALIZED_WORD =
       Pattern.compile("[\\p{Lu}\\p{M}]{4,}+|\\p{Lu}[\\p{Ll}\\p{M}]{3,}+");
 
-  /** A currency's name before an amount: any word before decimals, or one with a capital. */
+  /** The same words in lower case have no form of their own, so the common ones are listed. */
+  private static final Pattern LOCALIZED_BOOLEAN =
+      Pattern.compile(
+          "(?iu)wahr|falsch|vrai|faux|verdadero|verdadeiro|vero|falso|waar|onwaar|sant|sann|usann"
+              + "|falskt?|tosi|epätosi|prawda|fałsz|pravda|nepravda|igaz|hamis|doğru|yanlış"
+              + "|adevărat|fals|benar|salah|истина|ложь|αληθές|ψευδές");
+
+  /**
+   * Up to three words before an amount, which can name its currency. Without a space, the word ends
+   * in a lower-case letter, since v1.10, CO2 and zone-15 are names.
+   */
   private static final Pattern WORD_AND_AMOUNT =
       Pattern.compile(
-          "[\\p{L}\\p{M}]++\\h-?[0-9]++([.,][0-9]++)++|\\p{Lu}[\\p{L}\\p{M}]++\\h-?[0-9]++");
+          "(([\\p{L}\\p{M}]++[.:]?\\h++){1,3}-?|[\\p{L}\\p{M}]++(?<=\\p{L}\\p{Ll}))[0-9][0-9.,'\\h]*+");
 
   /** How a spreadsheet writes a large number, with only the digits that it displays. */
   private static final Pattern SPREADSHEET_EXPONENT =
@@ -160,7 +170,7 @@ final class ValueCells {
         "value \"%s\" looks like a placeholder, a price or a date; write a plain number such as 1234.5, or put text in double quotes",
         cell);
     checkArgument(
-        !CAPITALIZED_WORD.matcher(cell).matches(),
+        !CAPITALIZED_WORD.matcher(cell).matches() && !LOCALIZED_BOOLEAN.matcher(cell).matches(),
         "value \"%s\" can be a localized boolean or a placeholder; write true, false or null, or put text in double quotes",
         cell);
     return Json.MAPPER.getNodeFactory().textNode(cell).toString();

@@ -227,13 +227,16 @@ class ProposalFileTest {
         .assertBadInput("line 2: value");
   }
 
-  /** These have the form of {@code summer} and {@code tier 10}. */
   @ParameterizedTest
-  @ValueSource(strings = {"wahr", "forint 15"})
-  void knownIssueALowerCaseLocalizedValueIsSignedAsText(String cell) throws IOException {
+  @ValueSource(
+      strings = {"wahr", "faux", "ложь", "forint 15", "swiss francs 1'500", "Rp15000", "tier 10"})
+  void refusesAnAmbiguousLowerCaseValueUnlessItHasJsonQuotes(String cell) throws IOException {
+    signFile("a.csv", "type,key,value\ndispatch_rule,a," + cell + "\n")
+        .assertBadInput("put text in double quotes");
+    Files.delete(directory.resolve("member.key"));
     assertEquals(
-        List.of("\"" + cell + "\""),
-        signFile("a.csv", "type,key,value\ndispatch_rule,a," + cell + "\n")
+        List.of('"' + cell + '"'),
+        signFile("a.csv", "type,key,value\ndispatch_rule,a,\"\"\"" + cell + "\"\"\"\n")
             .assertExitCode(0)
             .findValuesAsText("value"));
   }
@@ -259,7 +262,6 @@ class ProposalFileTest {
         "OUT-24",
         "sand",
         "zone-15",
-        "tier 10",
         "plan-2027",
         "unit-12"
       })
@@ -365,10 +367,10 @@ class ProposalFileTest {
         third, fourth
         and the fifth, sixth, seventh"
         dispatch_rule,b,2027-Q1,
-        dispatch_rule,c,zone 3,
+        dispatch_rule,c,zone 3 east,
         """;
     assertEquals(
-        List.of("\"2027 winter plan\"", "\"2027-Q1\"", "\"zone 3\""),
+        List.of("\"2027 winter plan\"", "\"2027-Q1\"", "\"zone 3 east\""),
         signFile("a.csv", table).assertExitCode(0).findValuesAsText("value"));
   }
 
