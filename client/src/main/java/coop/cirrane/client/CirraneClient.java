@@ -29,6 +29,8 @@ import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.SegmentVerifier;
+import coop.cirrane.core.board.InstructionResults;
+import coop.cirrane.core.board.VoteInstruction;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
@@ -672,6 +674,18 @@ public final class CirraneClient implements AutoCloseable {
   public CompletableFuture<NodeDiagnostics> getDiagnostics(Duration timeout) {
     return get(
         new RequestTarget("/v1/diagnostics"), NodeDiagnostics.class, timeout, Function.identity());
+  }
+
+  /** Sends officers' instructions to a node of their member. Its answer cannot be verified. */
+  public CompletableFuture<InstructionResults> submitInstructions(
+      List<VoteInstruction> instructions, Duration timeout) {
+    var body = new VoteInstruction.Document(Json.FORMAT_VERSION, instructions);
+    return requests.execute(
+        new Query<>(
+            HttpTransport.Request.createPost("/v1/instructions", body, false),
+            Duration.ZERO,
+            bytes -> Json.parse(bytes, InstructionResults.class)),
+        timeout);
   }
 
   /**

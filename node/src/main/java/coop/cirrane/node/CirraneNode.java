@@ -21,6 +21,8 @@ import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.node.api.ApiServer;
 import coop.cirrane.node.api.NodeAccess;
 import coop.cirrane.node.api.SubmissionStore;
+import coop.cirrane.node.board.BoardRoutes;
+import coop.cirrane.node.board.BoardService;
 import coop.cirrane.node.config.NodeConfig;
 import coop.cirrane.node.config.SigningKeys;
 import coop.cirrane.node.config.TlsKey;
@@ -31,8 +33,10 @@ import coop.cirrane.node.explorer.ExplorerRoutes;
 import coop.cirrane.node.health.PeerHealth;
 import coop.cirrane.node.health.VoterFault;
 import coop.cirrane.node.policy.BallotRoutes;
+import coop.cirrane.node.policy.PolicyDiffRoute;
 import coop.cirrane.node.policy.PolicyEngine;
 import coop.cirrane.node.policy.ReplicaAccess;
+import coop.cirrane.node.policy.VoteGateway;
 import coop.cirrane.node.runtime.BlockTimeline;
 import coop.cirrane.node.runtime.LatencyHistograms;
 import coop.cirrane.node.runtime.ListenerList;
@@ -246,10 +250,25 @@ public final class CirraneNode implements AutoCloseable {
     ExplorerRoutes.register(api.getRouter());
     new BallotRoutes(config.nodeId(), policy, api.getGateway(), storage.getArchive())
         .register(api.getRouter());
+    new PolicyDiffRoute(config.nodeId(), policy, api.getGateway()).register(api.getRouter());
+    startBoard();
 
     replicaThread.execute(() -> startReplica(journalRecords, storedBlocks));
     policy.start();
     LOG.info("the API listens on {}", api.start());
+  }
+
+  private void startBoard() throws IOException {
+    BoardService board =
+        services.add(
+            new BoardService(
+                createNodeAccess(),
+                new VoteGateway(policy, api.getGateway()),
+                (peerIds, message) -> transport.send(peerIds, BoardService.CHANNEL, message),
+                this::fail));
+    transport.registerChannel(BoardService.CHANNEL, board::onFrame);
+    new BoardRoutes(board, api.getGateway()).register(api.getRouter());
+    replicaThread.execute(board::start);
   }
 
   /** Speeds up Ed25519 verification in the background. Call it only in a node's own process. */

@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
       NodeKeysCommand.class,
       DescribeCommand.class,
       AssembleCommand.class,
-      CheckCommand.class
+      CheckCommand.class,
+      OfficerKeyCommand.class
     })
 public final class CeremonyCommand {}

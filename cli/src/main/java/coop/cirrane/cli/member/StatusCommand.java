@@ -30,6 +30,7 @@ public final class StatusCommand implements Callable<Integer> {
       output.printResult(Json.MAPPER.valueToTree(status));
       return status.thresholds().stream().allMatch(threshold -> threshold.missingWeight() == 0)
               && Optional.ofNullable(status.ballots()).flatMap(BallotHealth::findFault).isEmpty()
+              && (status.ballots() == null || status.ballots().unknownTypes().isEmpty())
               && status.ledgerLeadMs() == null
               && status.upgrade() == null
               && (status.mirror() == null || status.mirror().isCurrent())

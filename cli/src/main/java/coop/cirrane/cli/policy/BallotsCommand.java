@@ -5,6 +5,14 @@ import picocli.CommandLine.Command;
 /** Groups the commands for manual voting. */
 @Command(
     name = "ballots",
-    description = "List and cast the manual ballots of a member's nodes.",
-    subcommands = {BallotsListCommand.class, BallotsVoteCommand.class})
+    description = "List and cast the ballots that await a member's operator or board.",
+    subcommands = {
+      BallotsListCommand.class,
+      BallotsVoteCommand.class,
+      BallotsReleaseCommand.class,
+      BallotsSignCommand.class,
+      BallotsSubmitCommand.class,
+      BallotsExportCommand.class,
+      BallotsVerifyCommand.class
+    })
 public final class BallotsCommand {}

@@ -108,6 +108,14 @@ public final class OperatorOptions {
     return new ClientSession(connection);
   }
 
+  /** Requires a {@code session} of {@link #openSession}, and throws the node's error. */
+  JsonNode callOnlyNode(ClientSession session, String target, Object body) {
+    int nodeCount = connection.getNodeUrls().size();
+    checkArgument(nodeCount == 1, "--node must name one node, got %s", nodeCount);
+    return session.call(
+        (client, timeout) -> client.callOperatorRoute(target, body, tokens.getFirst(), timeout));
+  }
+
   /** Requires a {@code session} of {@link #openSession}. */
   Responses callAllNodes(
       ClientSession session,

@@ -6,5 +6,5 @@ import picocli.CommandLine.Command;
 @Command(
     name = "policy",
     description = "Work with ballot policy files.",
-    subcommands = PolicyTestCommand.class)
+    subcommands = {PolicyTestCommand.class, PolicyDiffCommand.class})
 public final class PolicyCommand {}

@@ -108,6 +108,10 @@ final class VoteResults {
           "votes on %d proposals are stored, but in no final block yet; repeat the command"
               .formatted(pendingCount));
     }
+    if (streamVotes().anyMatch(vote -> vote.hasResult(Result.RESERVED))) {
+      problems.add(
+          "a proposal is reserved for the board, or awaits a correction of a policy that has a board; see `ballots list` and `ballots sign`");
+    }
     describeUnstoredVotes().ifPresent(problems::add);
     return problems;
   }

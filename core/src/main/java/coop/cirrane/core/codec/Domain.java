@@ -28,7 +28,8 @@ public enum Domain {
   BODY_PARTS,
   RANGE_RECORD,
   FENCE,
-  UPGRADE_CONSENT;
+  UPGRADE_CONSENT,
+  VOTE_INSTRUCTION;
 
   /** The version of every signed and hashed layout. */
   public static final int FORMAT_VERSION = 1;

@@ -55,15 +55,18 @@ final class AwaitingIndex {
   private final List<String> reasons = Lists.newArrayList(UNKNOWN_REASON);
   private final Map<String, Integer> reasonIndexes = new HashMap<>();
   private final LongSupplier clockMs;
+  private final HeldBallots holds;
   private int retainedLoad;
 
   /** The outcomes of the entries below this index are in {@link AwaitingPage#decidedPositions}. */
   private long knownLedgerSize;
 
   /** An open position, as the operator sees it. */
-  record Item(PackedBatch batch, BallotCursor cursor, State state, String reason) {}
+  record Item(
+      PackedBatch batch, BallotCursor cursor, State state, boolean isReserved, String reason) {}
 
-  AwaitingIndex(LongSupplier clockMs) {
+  AwaitingIndex(LongSupplier clockMs, HeldBallots holds) {
+    this.holds = holds;
     this.clockMs = clockMs;
   }
 
@@ -73,6 +76,9 @@ final class AwaitingIndex {
    */
   AwaitingPage addPage(AwaitingPage candidate, BitSet positions) {
     AwaitingPage page = pagesByFirstNumber.computeIfAbsent(candidate.firstNumber, _ -> candidate);
+    if (page.equals(candidate)) {
+      holds.loadHolds(page);
+    }
     for (int next = positions.nextSetBit(0); next >= 0; next = positions.nextSetBit(next + 1)) {
       if (page.getState(next) == State.NONE) {
         setState(page, next, State.RULES);
@@ -106,6 +112,9 @@ final class AwaitingIndex {
   void defer(AwaitingPage page, int position, Verdict verdict) {
     setState(page, position, verdict.action() == Action.WEBHOOK ? State.WEBHOOK : State.OPERATOR);
     page.reasonIndexes[position] = (char) storeReason(verdict.reason());
+    if (verdict.action() != Action.WEBHOOK) {
+      holds.addHold(page, position, verdict);
+    }
   }
 
   private int storeReason(String fullReason) {
@@ -262,6 +271,7 @@ final class AwaitingIndex {
                 page.batch,
                 new BallotCursor(page.height, position),
                 page.getState(position),
+                page.boardPositions.get(position),
                 reasons.get(page.reasonIndexes[position])));
         if (items.size() == limit) {
           return items;

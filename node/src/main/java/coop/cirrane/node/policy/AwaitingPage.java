@@ -72,6 +72,12 @@ final class AwaitingPage {
   /** The positions that go to the webhook as one change, whose yes is cast as it is. */
   final BitSet unconditionalPositions = new BitSet(0);
 
+  /** The positions that stay with the operator or the board; see {@link HeldBallots}. */
+  final BitSet heldPositions = new BitSet(0);
+
+  /** The positions in the state {@link State#OPERATOR} on which only the board can vote. */
+  final BitSet boardPositions = new BitSet(0);
+
   final byte[] states;
   final char[] reasonIndexes;
 

@@ -15,7 +15,6 @@ import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.ledger.archive.LedgerArchive;
-import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.node.api.ApiRequest;
 import coop.cirrane.node.api.ApiResponse;
 import coop.cirrane.node.api.PresentTime;
@@ -30,15 +29,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 
 /** The operator's HTTP routes for manual voting. */
 public record BallotRoutes(
     String nodeId, PolicyEngine engine, ReplicaGateway gateway, LedgerArchive archive) {
   public static final String PATH = "/v1/operator/ballots";
+  public static final String RELEASE_PATH = PATH + "/release";
 
   public void register(Router router) {
     router.addOperatorRoute("GET", PATH, this::listAwaiting, "after", "offset", "limit");
     router.addOperatorRoute("POST", PATH, this::castVotes);
+    router.addOperatorRoute("POST", RELEASE_PATH, this::releaseHolds);
   }
 
   private ApiResponse listAwaiting(ApiRequest request) throws InterruptedException {
@@ -46,10 +48,7 @@ public record BallotRoutes(
         request.findText("after").map(BallotCursor::parse).orElse(BallotCursor.START);
     int offset = (int) request.getInteger("offset", 0, Integer.MAX_VALUE, 0);
     int limit = (int) request.getInteger("limit", 1, ApiLimits.MAX_PAGE_SIZE, 100);
-    awaitLedger();
-    if (gateway.call(Replica::hasUnvisitedOpenPages).join()) {
-      throw new ApiException(ErrorCode.UNAVAILABLE, "the node is still reading the open proposals");
-    }
+    awaitOpenPages();
     ManualVoting voting = engine.getManualVoting();
     ManualVoting.Selection page = voting.selectPage(after, offset, limit).join();
     PresentTime present = gateway.readPresentTime();
@@ -62,6 +61,8 @@ public record BallotRoutes(
           }
           PolicyStatus status = engine.getStatus();
           ObjectNode response = createResponse().put("awaiting_count", page.count());
+          Optional.ofNullable(status.policyHash())
+              .ifPresent(hash -> response.put("policy_hash", hash.toHex()));
           Optional.ofNullable(status.policyError())
               .ifPresent(error -> response.put("policy_error", error));
           Optional.ofNullable(status.ruleError())
@@ -96,33 +97,18 @@ public record BallotRoutes(
     }
   }
 
-  /** Waits until the finalized state has every proposal that a client has seen. */
-  private void awaitLedger() {
-    gateway.awaitBarrier();
-    if (!gateway.readState(EngineState.class::isInstance)) {
-      throw new ApiException(
-          ErrorCode.UNAVAILABLE, "the ledger takes no votes until its upgrade is complete");
-    }
-  }
-
   private ApiResponse castVotes(ApiRequest request) throws InterruptedException {
     JsonNode body = request.parseBody(JsonNode.class);
     PolicyJson.checkFields("the body", body, List.of("vote", "proposal_ids"));
     Choice choice =
         Action.parse("vote", PolicyJson.getText(body, "vote"), Action.ABSTAIN).toChoice();
-    JsonNode ids = body.path("proposal_ids");
-    checkArgument(
-        ids.isArray() && !ids.isEmpty() && ids.size() <= ApiLimits.MAX_ITEMS_PER_REQUEST,
-        "proposal_ids must be an array of 1 to %s IDs",
-        ApiLimits.MAX_ITEMS_PER_REQUEST);
-    List<Digest> proposalIds =
-        ids.valueStream()
-            .map(id -> Digest.parseHex("a proposal ID", id.asText()))
-            .distinct()
-            .toList();
+    List<Digest> proposalIds = parseIds(body.path("proposal_ids"));
     List<Target> targets = findTargets(request, proposalIds, choice);
     Map<Digest, Result> results =
-        engine.getManualVoting().castVotes(targets, choice, gateway.readPresentTime()).join();
+        engine
+            .getManualVoting()
+            .castVotes(targets, choice, ManualVoting.Authority.OPERATOR, gateway.readPresentTime())
+            .join();
     ObjectNode response = createResponse();
     ArrayNode rows = response.putArray("results");
     for (Target target : targets) {
@@ -135,25 +121,54 @@ public record BallotRoutes(
     return ApiResponse.createJson(response);
   }
 
-  private List<Target> findTargets(ApiRequest request, List<Digest> proposalIds, Choice choice)
-      throws InterruptedException {
-    awaitLedger();
-    VoteTargets lookup = engine.getManualVoting().startLookup(proposalIds, this::awaitOnReplica);
-    if (!lookup.locateOpenProposals()) {
-      gateway.awaitBarrier(); // The state can hold an outcome that no stored head covers yet.
-      if (gateway.runQuery(request, lookup::readOutcomes)) {
-        lookup.locateDecidedProposals();
-      }
-    }
-    return gateway.runQuery(request, () -> lookup.createTargets(choice));
+  private static List<Digest> parseIds(JsonNode ids) {
+    checkArgument(
+        ids.isArray() && !ids.isEmpty() && ids.size() <= ApiLimits.MAX_ITEMS_PER_REQUEST,
+        "proposal_ids must be an array of 1 to %s IDs",
+        ApiLimits.MAX_ITEMS_PER_REQUEST);
+    return ids.valueStream()
+        .map(id -> Digest.parseHex("a proposal ID", id.asText()))
+        .distinct()
+        .toList();
   }
 
-  private void awaitOnReplica(Runnable task) {
-    gateway.readState(
-        _ -> {
-          task.run();
-          return true;
-        });
+  private ApiResponse releaseHolds(ApiRequest request) throws InterruptedException {
+    JsonNode body = request.parseBody(JsonNode.class);
+    PolicyJson.checkFields("the body", body, List.of("proposal_ids", "all"));
+    checkArgument(
+        body.size() == 1 && (body.has("proposal_ids") || body.path("all").booleanValue()),
+        "the body must have either proposal_ids or \"all\": true");
+    awaitOpenPages();
+    ManualVoting voting = engine.getManualVoting();
+    int count =
+        body.has("all")
+            ? voting.releaseOperatorHolds().join()
+            : voting
+                .releaseHolds(findTargets(request, parseIds(body.path("proposal_ids")), Choice.NO))
+                .join()
+                .size();
+    return ApiResponse.createJson(createResponse().put("released_count", count));
+  }
+
+  private void awaitOpenPages() {
+    new VoteGateway(engine, gateway).awaitLedger();
+    if (gateway.call(Replica::hasUnvisitedOpenPages).join()) {
+      throw new ApiException(ErrorCode.UNAVAILABLE, "the node is still reading the open proposals");
+    }
+  }
+
+  private List<Target> findTargets(ApiRequest request, List<Digest> proposalIds, Choice choice)
+      throws InterruptedException {
+    return new VoteGateway(engine, gateway)
+        .findTargets(
+            proposalIds,
+            choice,
+            new VoteGateway.QueryRunner<InterruptedException>() {
+              @Override
+              public <T> T runQuery(Supplier<T> query) throws InterruptedException {
+                return gateway.runQuery(request, query);
+              }
+            });
   }
 
   private ObjectNode createResponse() {

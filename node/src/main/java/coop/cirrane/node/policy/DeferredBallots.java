@@ -4,6 +4,7 @@ import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.node.policy.AwaitingPage.State;
+import coop.cirrane.node.policy.rules.Action;
 import coop.cirrane.node.policy.rules.LedgerView;
 import coop.cirrane.node.policy.rules.RuleSet;
 import coop.cirrane.node.policy.rules.Verdict;
@@ -39,6 +40,7 @@ final class DeferredBallots {
   final AwaitingIndex index;
   final ChoiceSender sender;
   final PageLoader loader;
+  final HeldBallots holds;
   private final PolicyThread thread;
   private final LedgerViews.FinalView ledger;
   private final ManualVoteStore votes;
@@ -60,6 +62,7 @@ final class DeferredBallots {
       ReplicaAccess replica,
       LedgerViews.FinalView ledger,
       ManualVoteStore votes,
+      HeldBallots holds,
       RuleFailures ruleFailures,
       WebhookRequest.Origin origin,
       RuleSet rules) {
@@ -68,7 +71,9 @@ final class DeferredBallots {
     this.votes = votes;
     this.ruleFailures = ruleFailures;
     this.rules = rules;
-    index = new AwaitingIndex(thread::getElapsedMs);
+    this.holds = holds;
+    holds.onRulesLoaded(rules);
+    index = new AwaitingIndex(thread::getElapsedMs, holds);
     sender = new ChoiceSender(thread, replica, index);
     loader = new PageLoader(thread, replica, this::addLoadedPage, this::hasLateCapacity);
     this.origin = origin;
@@ -154,6 +159,7 @@ final class DeferredBallots {
 
   void replaceRules(RuleSet newRules) {
     rules = newRules;
+    holds.onRulesLoaded(rules);
     close();
     webhook = createDispatcher();
     stalePages.clear();
@@ -257,6 +263,7 @@ final class DeferredBallots {
       LedgerView view = index.createView(ledger, page, position, proposal);
       Verdict verdict = rules.evaluate(proposal.proposal(), proposal.id(), view);
       ruleFailures.recordVerdict(rules, verdict, page.openedMs);
+      verdict = HeldBallots.applyHold(page, position, verdict);
       choice = verdict.action().toChoice();
       if (choice == Choice.BLANK) {
         index.defer(page, position, verdict);
@@ -266,8 +273,41 @@ final class DeferredBallots {
     sender.addChoice(page, position, choice);
   }
 
+  /**
+   * Returns whether only the board can vote on a position that needs a choice. The rules are
+   * evaluated here, since a backlog or a reload may not have reached it.
+   */
+  boolean isReserved(AwaitingPage page, int position) {
+    if (page.heldPositions.get(position) && page.boardPositions.get(position)) {
+      return true;
+    }
+    if (!holds.hasBoard()) {
+      return false;
+    }
+    SignedProposal proposal = AwaitingPage.readProposal(page.batch, position);
+    LedgerView view = index.createView(ledger, page, position, proposal);
+    Verdict verdict = rules.evaluate(proposal.proposal(), proposal.id(), view);
+    return verdict.action() == Action.BOARD || verdict.awaitsValidFile();
+  }
+
+  /** Lets the current rules judge a held position. Returns false if it is not held. */
+  boolean releaseHold(AwaitingPage page, int position) {
+    if (!page.heldPositions.get(position) || !page.getState(position).needsChoice()) {
+      return false;
+    }
+    holds.removeHold(page, position);
+    boolean isQueued = page.hasState(State.RULES);
+    index.setState(page, position, State.RULES);
+    if (!isQueued) {
+      addToBacklog(page);
+    }
+    return true;
+  }
+
   /** Does the work that time alone makes due. */
   void processTimers() {
+    holds.writeHolds();
+    holds.removeExpiredRows(ledger.getTimeMs());
     index.removeClosedPages(ledger.getTimeMs(), this::awaitsAutomaticChoice, loader::postponePage);
     loader.resumeLoading();
     webhook.ifPresent(WebhookDispatcher::processTimers);
@@ -288,6 +328,8 @@ final class DeferredBallots {
   PolicyStatus getStatus() {
     long nowMs = thread.getWallTimeMs();
     return new PolicyStatus(
+        rules.findHash().orElse(null),
+        rules.listUnknownTypes().stream().map(RuleSet.UnknownType::type).distinct().toList(),
         rules.findLoadError().orElse(null),
         ruleFailures.findLatest().orElse(null),
         webhook.flatMap(WebhookDispatcher::findError).orElse(null),

@@ -12,6 +12,7 @@ import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.node.api.PresentTime;
 import coop.cirrane.node.policy.AwaitingPage.State;
 import coop.cirrane.node.policy.ProposalLocator.Location;
@@ -51,6 +52,7 @@ public final class ManualVoting {
   private final ProposalLocator locator;
   private final ReplicaAccess replica;
   private final LedgerView ledger;
+  private final DeferredBallots deferred;
   private final AwaitingIndex index;
   private final ChoiceSender sender;
   private final PageLoader loader;
@@ -75,8 +77,20 @@ public final class ManualVoting {
     UNAVAILABLE,
 
     /** The vote is yes on a rules version that this software does not implement. */
-    UNSUPPORTED_RULES_VERSION
+    UNSUPPORTED_RULES_VERSION,
+    /** Only the board can vote on the proposal. */
+    RESERVED
   }
+
+  /** On whose authority a vote is cast. */
+  enum Authority {
+    OPERATOR,
+    BOARD
+  }
+
+  /** The votes of one call. {@code failedHeights} are the pages that could not be loaded. */
+  private record Call(
+      Choice choice, Authority authority, PresentTime present, Set<Long> failedHeights) {}
 
   /** The {@code count} of all awaiting ballots, and the positions of one page. */
   record Selection(int count, List<AwaitingIndex.Item> items, boolean hasMore) {}
@@ -95,6 +109,7 @@ public final class ManualVoting {
     this.ledger = ledger;
     this.votes = votes;
     replica = locator.replica();
+    this.deferred = deferred;
     index = deferred.index;
     sender = deferred.sender;
     loader = deferred.loader;
@@ -115,6 +130,7 @@ public final class ManualVoting {
         () -> {
           List<AwaitingIndex.Item> items = index.listOpen(after, offset, limit + 1);
           items.forEach(item -> checkEvaluated(item.state()));
+          deferred.holds.writeHolds(); // A crash must not release a ballot that was listed.
           return new Selection(
               index.countOpen(),
               items.subList(0, Math.min(limit, items.size())),
@@ -142,9 +158,7 @@ public final class ManualVoting {
       ObjectNode ballot =
           PolicyJson.describeChanges(
                   PolicyInput.createAll(proposal.proposal(), proposal.id(), ledger))
-              .put(
-                  "awaiting",
-                  (item.state() == State.OPERATOR ? Action.MANUAL : Action.WEBHOOK).toString())
+              .put("awaiting", getAwaitedAction(item).toString())
               .put("member_key", proposal.proposal().memberKey().toHex())
               .put("nonce", HexFormat.of().toHexDigits(proposal.proposal().nonce()))
               .put("reason", item.reason())
@@ -159,6 +173,49 @@ public final class ManualVoting {
       last = item.cursor();
     }
     return new Listing(ballots, page.hasMore() ? Optional.of(last) : Optional.empty());
+  }
+
+  private static Action getAwaitedAction(AwaitingIndex.Item item) {
+    if (item.state() != State.OPERATOR) {
+      return Action.WEBHOOK;
+    }
+    return item.isReserved() ? Action.BOARD : Action.MANUAL;
+  }
+
+  /** Returns the IDs of those {@code targets} that were held, once their release is on disk. */
+  CompletableFuture<List<Digest>> releaseHolds(List<Target> targets) {
+    return callPolicyThread(
+        () -> {
+          List<Digest> releasedIds = new ArrayList<>();
+          for (Target target : targets) {
+            Location location = target.location().orElse(null);
+            AwaitingPage page = location == null ? null : index.findPage(location.number());
+            if (location != null
+                && page != null
+                && deferred.releaseHold(page, location.position())) {
+              releasedIds.add(target.proposalId());
+            }
+          }
+          deferred.holds.writeHolds();
+          return releasedIds;
+        });
+  }
+
+  /** Releases the open ballots that are held for the operator, and returns their count. */
+  CompletableFuture<Integer> releaseOperatorHolds() {
+    return callPolicyThread(
+        () -> {
+          int count = 0;
+          for (AwaitingPage page : index.listOpenPages()) {
+            for (int position : page.heldPositions.stream().toArray()) {
+              if (!page.boardPositions.get(position) && deferred.releaseHold(page, position)) {
+                count++;
+              }
+            }
+          }
+          deferred.holds.writeHolds();
+          return count;
+        });
   }
 
   /** The proposal's own values are never omitted, since the vote is on them. */
@@ -186,13 +243,15 @@ public final class ManualVoting {
 
   /** Completes once the accepted votes are on disk. Their ballots are signed only after that. */
   CompletableFuture<Map<Digest, Result>> castVotes(
-      List<Target> targets, Choice choice, PresentTime present) {
+      List<Target> targets, Choice choice, Authority authority, PresentTime present) {
     return callPolicyThread(() -> loadPages(targets))
         .thenCompose(loaded -> loaded)
         .orTimeout(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .thenCompose(
             failedHeights ->
-                callPolicyThread(() -> decideVotes(targets, choice, present, failedHeights)));
+                callPolicyThread(
+                    () ->
+                        decideVotes(targets, new Call(choice, authority, present, failedHeights))));
   }
 
   /**
@@ -217,28 +276,27 @@ public final class ManualVoting {
             _ -> Set.copyOf(Maps.filterValues(loadsByHeight, load -> !load.join()).keySet()));
   }
 
-  private Map<Digest, Result> decideVotes(
-      List<Target> targets, Choice choice, PresentTime present, Set<Long> failedHeights) {
+  private Map<Digest, Result> decideVotes(List<Target> targets, Call call) {
     Map<Digest, Result> results = new HashMap<>();
     List<Target> accepted = new ArrayList<>();
     for (Target target : targets) {
       Choice earlierChoice = readStoredChoice(target.proposalId());
       Result result;
       if (earlierChoice == Choice.BLANK) {
-        result = checkNewVote(target, present, failedHeights);
+        result = checkNewVote(target, call);
         if (result == Result.ACCEPTED || result == Result.LATE) {
           accepted.add(target);
         }
       } else {
-        result = earlierChoice == choice ? Result.ACCEPTED : Result.CONFLICTING;
+        result = earlierChoice == call.choice ? Result.ACCEPTED : Result.CONFLICTING;
       }
       results.put(target.proposalId(), result);
     }
-    storeAndCast(accepted, choice);
+    storeAndCast(accepted, call.choice);
     return results;
   }
 
-  private Result checkNewVote(Target target, PresentTime present, Set<Long> failedHeights) {
+  private Result checkNewVote(Target target, Call call) {
     if (replica.getEpoch().snapshot().indexOf(locator.nodeId()) < 0) {
       return Result.NOT_AWAITING;
     }
@@ -256,14 +314,22 @@ public final class ManualVoting {
     AwaitingPage page = index.findPage(location.number());
     if (page == null) {
       boolean isUnknown =
-          failedHeights.contains(location.getHeight()) || loader.isPostponed(location.number());
+          call.failedHeights.contains(location.getHeight())
+              || loader.isPostponed(location.number());
       return isUnknown ? Result.UNAVAILABLE : refusal;
     }
     if (!page.getState(location.position()).needsChoice()) {
       return refusal;
     }
+    try {
+      if (call.authority == Authority.OPERATOR && deferred.isReserved(page, location.position())) {
+        return Result.RESERVED;
+      }
+    } catch (HistoryUnavailableException _) {
+      return Result.UNAVAILABLE;
+    }
     // On an idle ledger, the block that records a late vote has the time of the wall clocks.
-    if (target.isDecided() && present.isPastDeadline(location.deadlineMs())) {
+    if (target.isDecided() && call.present.isPastDeadline(location.deadlineMs())) {
       return Result.DECIDED;
     }
     return page.decidedPositions.get(location.position()) ? Result.LATE : Result.ACCEPTED;

@@ -18,10 +18,13 @@ import coop.cirrane.node.policy.rules.RuleSet;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -39,18 +42,23 @@ public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoClos
   static final String OBSOLETE_FILE_NAME = "policy-questions";
 
   private final PolicyThread thread;
-  private final ReplicaAccess replica;
-  private final LedgerViews.FinalView ledger;
+  final ReplicaAccess replica;
+  final LedgerViews.FinalView ledger;
   private final Optional<PolicyWatcher> watcher;
   private final ManualVoteStore votes;
   private final RuleFailures ruleFailures = new RuleFailures();
-  private final DeferredBallots deferred;
+  final DeferredBallots deferred;
   private final ManualVoting manualVoting;
   private final ManualVoteScanner scanner;
 
   /** The blank positions of pages whose block is not final. The replica thread owns it. */
   private final Map<Digest, BlankPositions> speculativeBlanks = new HashMap<>();
 
+  /** The rules as the file gives them. The policy thread owns this and the next field. */
+  private RuleSet fileRules;
+
+  private List<String> boundTypes;
+  private Optional<MultiGauge> hashGauge = Optional.empty();
   private volatile RuleSet rules;
   private volatile PolicyStatus status;
 
@@ -82,11 +90,15 @@ public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoClos
     Files.deleteIfExists(dataDirectory.resolve(OBSOLETE_FILE_NAME));
     votes = new ManualVoteStore(dataDirectory);
     watcher = policyFile.map(PolicyWatcher::new);
-    rules =
+    fileRules =
         watcher
             .map(PolicyWatcher::load)
             .orElseGet(() -> RuleSet.createManual("the node has no policy", false));
-    deferred = new DeferredBallots(thread, replica, ledger, votes, ruleFailures, origin, rules);
+    boundTypes = replica.listTypeNames();
+    rules = fileRules.bindTypes(boundTypes);
+    var holds = new HeldBallots(dataDirectory);
+    deferred =
+        new DeferredBallots(thread, replica, ledger, votes, holds, ruleFailures, origin, rules);
     var locator = new ProposalLocator(origin.nodeId(), replica);
     manualVoting = new ManualVoting(thread, locator, ledger, deferred, votes);
     scanner = new ManualVoteScanner(thread, ledger, votes, locator, deferred.loader);
@@ -141,15 +153,26 @@ public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoClos
     }
   }
 
+  /** Applies a changed file, or a new type of the ledger that the file names. */
+  private void reloadRules() {
+    Optional<RuleSet> changed = watcher.flatMap(PolicyWatcher::pollChange);
+    List<String> types = replica.listTypeNames();
+    if (changed.isEmpty() && types.equals(boundTypes)) {
+      return;
+    }
+    boundTypes = types;
+    fileRules = changed.orElse(fileRules);
+    RuleSet bound = fileRules.bindTypes(types);
+    if (changed.isPresent() || !bound.listUnknownTypes().equals(rules.listUnknownTypes())) {
+      rules = bound;
+      ruleFailures.clearLatest();
+      deferred.replaceRules(bound);
+      publishHash();
+    }
+  }
+
   private void processTimers() {
-    watcher
-        .flatMap(PolicyWatcher::pollChange)
-        .ifPresent(
-            newRules -> {
-              rules = newRules;
-              ruleFailures.clearLatest();
-              deferred.replaceRules(newRules);
-            });
+    reloadRules();
     deferred.processTimers();
     scanner.scanVotes();
     status = deferred.getStatus();
@@ -168,6 +191,11 @@ public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoClos
     return deferred.index.countPages();
   }
 
+  /** Returns the rules in force. Thread-safe. */
+  public RuleSet getRules() {
+    return rules;
+  }
+
   ManualVoting getManualVoting() {
     return manualVoting;
   }
@@ -177,7 +205,25 @@ public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoClos
     return status;
   }
 
+  private void publishHash() {
+    List<MultiGauge.Row<?>> rows = new ArrayList<>();
+    rules
+        .findHash()
+        .ifPresent(hash -> rows.add(MultiGauge.Row.of(Tags.of("hash", hash.toHex()), 1)));
+    hashGauge.ifPresent(gauge -> gauge.register(rows));
+  }
+
+  /** Must precede {@link #start}. */
   public void registerMetrics(MeterRegistry registry) {
+    hashGauge =
+        Optional.of(
+            MultiGauge.builder("cirrane.policy.loaded")
+                .description("1, labeled with the SHA-256 of the policy file in force")
+                .register(registry));
+    publishHash();
+    Gauge.builder("cirrane.policy.unknown.types", () -> status.unknownTypes().size())
+        .description("Types that the policy's rules name and the ledger lacks")
+        .register(registry);
     Gauge.builder("cirrane.policy.invalid", () -> status.policyError() != null ? 1 : 0)
         .description("1 if the policy file is unreadable or invalid")
         .register(registry);
@@ -212,5 +258,6 @@ public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoClos
     thread.close();
     deferred.close();
     votes.close();
+    deferred.holds.close();
   }
 }

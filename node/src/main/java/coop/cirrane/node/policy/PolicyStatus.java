@@ -1,6 +1,8 @@
 package coop.cirrane.node.policy;
 
 import coop.cirrane.core.api.BallotHealth;
+import coop.cirrane.core.codec.Digest;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param oldestAwaitingMs the age of the oldest open proposal that awaits a ballot of this node
  */
 public record PolicyStatus(
+    @Nullable Digest policyHash,
+    List<String> unknownTypes,
     @Nullable String policyError,
     @Nullable String ruleError,
     @Nullable String webhookError,
@@ -31,6 +35,8 @@ public record PolicyStatus(
         webhookFailingMs >= MAX_READY_FAILING_MS,
         awaitingOperatorCount,
         awaitingWebhookCount,
-        oldestAwaitingMs);
+        oldestAwaitingMs,
+        policyHash,
+        unknownTypes);
   }
 }

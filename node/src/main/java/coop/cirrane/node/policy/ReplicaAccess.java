@@ -1,12 +1,14 @@
 package coop.cirrane.node.policy;
 
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.ledger.page.PageView;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -36,6 +38,10 @@ public record ReplicaAccess(
 
   Epoch getEpoch() {
     return finalizedState.get().epoch();
+  }
+
+  List<String> listTypeNames() {
+    return getEpoch().types().stream().map(ProposalType::name).toList();
   }
 
   /** Returns empty until the ledger has been upgraded to pages. Requires the replica thread. */

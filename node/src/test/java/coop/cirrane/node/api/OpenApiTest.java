@@ -11,6 +11,8 @@ import com.networknt.schema.JsonSchemaFactory;
 import com.networknt.schema.SpecVersion;
 import coop.cirrane.client.MemberSigner;
 import coop.cirrane.core.api.ApiLimits;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.board.VoteInstruction;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.KeyChange;
@@ -179,6 +181,22 @@ class OpenApiTest {
             + "/proof?known_epoch=1",
         null);
     call(200, "/v1/operator/recovery", null);
+    call(200, "/v1/operator/ballots/release", Map.of("proposal_ids", List.of(change.id())));
+    call(
+        200,
+        "/v1/operator/policy/diff",
+        Map.of("policy", "version: 2", "from", 0, "recent_count", 9));
+    call(200, "/v1/operator/instructions/" + open.id(), null);
+    VoteInstruction instruction =
+        VoteInstruction.sign(
+            cluster.getGenesis().ledgerId(),
+            "member-0",
+            open.id(),
+            Choice.NO,
+            "why",
+            "ann",
+            cluster.getMemberKey(0).toPrivateKey());
+    call(403, "/v1/instructions", new VoteInstruction.Document(1, List.of(instruction)));
     call(400, "/v1/operator/recovery", Map.of("tolerated_percent", 10));
     call(
         200, "/v1/operator/ballots", Map.of("vote", "abstain", "proposal_ids", List.of(open.id())));

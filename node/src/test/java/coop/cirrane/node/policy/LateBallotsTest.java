@@ -35,7 +35,7 @@ class LateBallotsTest {
 
   @BeforeEach
   void createFixture() throws IOException {
-    fixture = new PolicyFixture(directory, "version: 2");
+    fixture = new PolicyFixture(directory, PolicyFixture.DEFERRING_POLICY);
   }
 
   @AfterEach

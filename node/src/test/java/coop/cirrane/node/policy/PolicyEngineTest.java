@@ -45,7 +45,7 @@ class PolicyEngineTest {
 
   @BeforeEach
   void createFixture() throws IOException {
-    fixture = new PolicyFixture(directory, "version: 1");
+    fixture = new PolicyFixture(directory, PolicyFixture.DEFERRING_POLICY);
   }
 
   @AfterEach

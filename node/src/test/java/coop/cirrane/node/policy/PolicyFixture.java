@@ -75,6 +75,10 @@ final class PolicyFixture implements AutoCloseable {
   static final String TYPE = ProposalType.DISPATCH_RULE;
   static final String NODE_ID = TestNetwork.getNodeId(0);
 
+  /** Defers every ballot and holds none, since it misspells a type. */
+  static final String DEFERRING_POLICY =
+      "version: 2\nrules: [{when: proposal_type == 'bylwa', vote: manual}]\ndefault: yes";
+
   final EngineChain chain = EngineChain.createFenced(10, 30, 30, 30);
   final TestNetwork network = chain.network();
   final Path policyFile;
@@ -431,7 +435,20 @@ final class PolicyFixture implements AutoCloseable {
         new PresentTime(
             chain.getTimeMs() + clockOffsetMs, chain.getState().timestampMs(), clockOffsetMs);
     return requireNonNull(
-        await(engine.getManualVoting().castVotes(targets, choice, present)).get(proposal.id()));
+        await(
+                engine
+                    .getManualVoting()
+                    .castVotes(targets, choice, ManualVoting.Authority.OPERATOR, present))
+            .get(proposal.id()));
+  }
+
+  /** Returns whether the proposal was held. */
+  @CanIgnoreReturnValue
+  boolean releaseHold(SignedProposal proposal) {
+    List<Digest> releasedIds =
+        await(engine.getManualVoting().releaseHolds(List.of(findTarget(proposal, Choice.NO))));
+    runTasks();
+    return !releasedIds.isEmpty();
   }
 
   ManualVoting.Listing listAwaiting(BallotCursor after, int offset, int limit) {

@@ -113,6 +113,12 @@ class PolicyProcessTest {
     assertEquals("passed", awaitOutcome(manualId));
 
     Files.writeString(policyFile, "version: 1\ndefault: no\n");
+    for (DevnetNode node : nodes) {
+      while (!runBallots(List.of(node), "list").stdout().contains("now gives no")) {
+        Thread.sleep(100);
+      }
+    }
+    runBallots(nodes, "release", reloadId).getJson();
     assertEquals("rejected", awaitOutcome(reloadId));
   }
 

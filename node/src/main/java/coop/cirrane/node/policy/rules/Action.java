@@ -10,7 +10,8 @@ public enum Action {
   NO(Choice.NO),
   ABSTAIN(Choice.ABSTAIN),
   MANUAL(Choice.BLANK),
-  WEBHOOK(Choice.BLANK);
+  WEBHOOK(Choice.BLANK),
+  BOARD(Choice.BLANK);
 
   private static final Action[] ACTIONS = values();
 

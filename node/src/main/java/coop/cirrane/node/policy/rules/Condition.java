@@ -3,12 +3,14 @@ package coop.cirrane.node.policy.rules;
 import dev.cel.bundle.Cel;
 import dev.cel.bundle.CelBuilder;
 import dev.cel.bundle.CelFactory;
+import dev.cel.common.CelAbstractSyntaxTree;
 import dev.cel.common.CelOptions;
 import dev.cel.common.CelValidationException;
 import dev.cel.common.types.SimpleType;
 import dev.cel.parser.CelStandardMacro;
 import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelRuntime;
+import java.util.List;
 
 /** A compiled CEL expression. CEL is loaded only if a policy has one. Thread-safe. */
 final class Condition {
@@ -18,14 +20,21 @@ final class Condition {
   private static final Cel CEL = createCel();
 
   private final CelRuntime.Program program;
+  private final List<TypeReference> typeReferences;
 
   /** Throws {@link IllegalArgumentException} for a syntax or type error. */
   Condition(String expression) {
     try {
-      program = CEL.createProgram(CEL.compile(expression, "when").getAst());
+      CelAbstractSyntaxTree tree = CEL.compile(expression, "when").getAst();
+      program = CEL.createProgram(tree);
+      typeReferences = TypeReference.listReferences(tree.getExpr());
     } catch (CelValidationException | CelEvaluationException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
+  }
+
+  List<TypeReference> listTypeReferences() {
+    return typeReferences;
   }
 
   private static Cel createCel() {

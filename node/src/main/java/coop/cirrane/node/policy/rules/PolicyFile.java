@@ -13,6 +13,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
 import com.google.common.base.Splitter;
+import coop.cirrane.core.Limits;
+import coop.cirrane.core.codec.Digest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -48,12 +50,12 @@ public final class PolicyFile {
     }
   }
 
-  static RuleSet parse(Path path, byte[] bytes) {
+  public static RuleSet parse(Path path, byte[] bytes) {
     try {
       checkArgument(
           bytes.length <= MAX_BYTE_COUNT, "file must have at most %s bytes", MAX_BYTE_COUNT);
       checkScalars(bytes);
-      return parseRuleSet(path, YAML.readTree(bytes));
+      return parseRuleSet(path, YAML.readTree(bytes), Digest.hash(bytes));
     } catch (JsonProcessingException e) {
       JsonLocation location = e.getLocation();
       String line = location == null ? "" : ", line " + location.getLineNr();
@@ -94,13 +96,20 @@ public final class PolicyFile {
     }
   }
 
-  private static RuleSet parseRuleSet(Path path, JsonNode root) {
-    checkFields("the file", root, List.of("version", "rules", "default", "webhook"));
+  private static RuleSet parseRuleSet(Path path, JsonNode root, Digest hash) {
+    checkFields(
+        "the file",
+        root,
+        List.of("version", "rules", "default", "webhook", "board", "expected_types"));
     String versionText = getText(root, "version");
     checkArgument(versionText.matches("[12]"), "version must be 1 or 2, got %s", versionText);
     int version = Integer.parseInt(versionText);
     Optional<WebhookEndpoint> webhook =
         Optional.ofNullable(root.get("webhook")).map(node -> parseWebhook(path, version, node));
+    Optional<Board> board = Optional.ofNullable(root.get("board")).map(Board::parse);
+    checkArgument(board.isEmpty() || version == VERSION, "board requires version %s", VERSION);
+    var settings =
+        new RuleSet.Settings(version, webhook, board, parseExpectedTypes(root), Optional.of(hash));
     JsonNode ruleNodes = root.path("rules");
     checkArgument(
         ruleNodes.isMissingNode() || (ruleNodes.isArray() && ruleNodes.size() <= MAX_RULE_COUNT),
@@ -112,24 +121,38 @@ public final class PolicyFile {
           node.has("name") ? "\"" + getText(node, "name") + "\"" : String.valueOf(rules.size() + 1);
       try {
         checkFields("a rule", node, List.of("name", "when", "vote"));
-        var verdict = new Verdict(parseAction(node, "vote", webhook), "rule " + name, false);
+        var verdict = new Verdict(parseAction(node, "vote", settings), "rule " + name, false);
         rules.add(new RuleSet.Rule(name, new Condition(getText(node, "when")), verdict));
       } catch (IllegalArgumentException e) {
         throw new IllegalArgumentException("rule " + name + ": " + e.getMessage(), e);
       }
     }
     Action defaultAction =
-        root.has("default") ? parseAction(root, "default", webhook) : Action.MANUAL;
-    return new RuleSet(version, rules, new Verdict(defaultAction, "default", false), webhook);
+        root.has("default") ? parseAction(root, "default", settings) : Action.MANUAL;
+    return new RuleSet(settings, rules, new Verdict(defaultAction, "default", false), List.of());
   }
 
-  private static Action parseAction(
-      JsonNode node, String field, Optional<WebhookEndpoint> webhook) {
-    Action action = Action.parse(field, getText(node, field), Action.WEBHOOK);
+  private static List<String> parseExpectedTypes(JsonNode root) {
+    JsonNode types = root.path("expected_types");
     checkArgument(
-        action != Action.WEBHOOK || webhook.isPresent(),
-        "%s is webhook, but the file has no webhook section",
-        field);
+        types.isMissingNode()
+            || (types.isArray()
+                && types.size() <= Limits.MAX_TYPE_COUNT
+                && types.valueStream().allMatch(JsonNode::isTextual)),
+        "expected_types must be a list of at most %s type names",
+        Limits.MAX_TYPE_COUNT);
+    return types.valueStream().map(JsonNode::asText).toList();
+  }
+
+  private static Action parseAction(JsonNode node, String field, RuleSet.Settings settings) {
+    Action action = Action.parse(field, getText(node, field), Action.BOARD);
+    checkArgument(
+        (action != Action.WEBHOOK || settings.webhook().isPresent())
+            && (action != Action.BOARD || settings.board().isPresent()),
+        "%s is %s, but the file has no %s section",
+        field,
+        action,
+        action);
     return action;
   }
 

@@ -1,5 +1,6 @@
 package coop.cirrane.node.policy.rules;
 
+import com.google.common.collect.Lists;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
@@ -7,6 +8,8 @@ import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.ledger.governance.Dominance;
 import coop.cirrane.ledger.governance.GovernedValues;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 
@@ -33,12 +36,30 @@ public final class RuleSet {
               + JsonValues.MAX_INEXACT_COUNT
               + " numbers that a double cannot hold");
 
+  private final Settings settings;
   private final int version;
   private final List<Rule> rules;
   private final Verdict defaultVerdict;
   private final Optional<WebhookEndpoint> webhook;
 
+  /** The rules that name a type which the ledger lacks and the file does not expect. */
+  private final List<UnknownType> unknownTypes;
+
+  /** The index of the last rule that reserves for the board, or -1. The default follows all. */
+  private final int lastBoardIndex;
+
   record Rule(String name, Condition condition, Verdict verdict) {}
+
+  /** What a file holds besides its rules. {@code hash} is the SHA-256 of its bytes. */
+  record Settings(
+      int version,
+      Optional<WebhookEndpoint> webhook,
+      Optional<Board> board,
+      List<String> expectedTypes,
+      Optional<Digest> hash) {}
+
+  /** A literal of a rule that matches no type. */
+  public record UnknownType(String rule, String type) {}
 
   /**
    * The verdict on one change.
@@ -48,20 +69,76 @@ public final class RuleSet {
   public record ChangeVerdict(Verdict verdict, Optional<Verdict> yesObstacle) {}
 
   RuleSet(
-      int version, List<Rule> rules, Verdict defaultVerdict, Optional<WebhookEndpoint> webhook) {
-    this.version = version;
+      Settings settings, List<Rule> rules, Verdict defaultVerdict, List<UnknownType> unknownTypes) {
+    this.settings = settings;
     this.rules = List.copyOf(rules);
     this.defaultVerdict = defaultVerdict;
-    this.webhook = webhook;
+    this.unknownTypes = List.copyOf(unknownTypes);
+    version = settings.version;
+    webhook = settings.webhook;
+    lastBoardIndex =
+        defaultVerdict.action() == Action.BOARD
+            ? rules.size()
+            : Lists.transform(rules, rule -> rule.verdict.action()).lastIndexOf(Action.BOARD);
   }
 
   /** Returns the substitute for an absent or invalid policy, which casts no ballot. */
   public static RuleSet createManual(String reason, boolean isError) {
     return new RuleSet(
-        PolicyFile.VERSION,
+        new Settings(
+            PolicyFile.VERSION, Optional.empty(), Optional.empty(), List.of(), Optional.empty()),
         List.of(),
-        new Verdict(Action.MANUAL, reason, isError),
-        Optional.empty());
+        new Verdict(Action.MANUAL, reason, isError, isError),
+        List.of());
+  }
+
+  /**
+   * Returns these rules for a ledger with {@code ledgerTypes}. A misspelled type sends its
+   * proposals to the default, or to the rule that negates it, so those then cast no yes.
+   */
+  public RuleSet bindTypes(Collection<String> ledgerTypes) {
+    List<String> types = new ArrayList<>(settings.expectedTypes);
+    types.addAll(ledgerTypes);
+    List<UnknownType> unknown = new ArrayList<>();
+    List<Rule> boundRules = new ArrayList<>();
+    for (Rule rule : rules) {
+      Verdict verdict = rule.verdict;
+      for (TypeReference reference : rule.condition.listTypeReferences()) {
+        if (types.stream().noneMatch(reference::matchesType)) {
+          unknown.add(new UnknownType(rule.name, reference.literal()));
+          verdict = reference.isNegated() ? withholdYes(verdict, unknown.getLast()) : verdict;
+        }
+      }
+      boundRules.add(new Rule(rule.name, rule.condition, verdict));
+    }
+    return unknown.isEmpty()
+        ? this
+        : new RuleSet(
+            settings, boundRules, withholdYes(defaultVerdict, unknown.getFirst()), unknown);
+  }
+
+  private static Verdict withholdYes(Verdict verdict, UnknownType cause) {
+    if (verdict.action() != Action.YES && verdict.action() != Action.WEBHOOK) {
+      return verdict;
+    }
+    String reason =
+        "%s would be %s, but rule %s names the type \"%s\", which the ledger lacks"
+            .formatted(verdict.reason(), verdict.action(), cause.rule, cause.type);
+    return new Verdict(Action.MANUAL, reason, false, true);
+  }
+
+  /** Is empty before {@link #bindTypes}. */
+  public List<UnknownType> listUnknownTypes() {
+    return unknownTypes;
+  }
+
+  public Optional<Board> findBoard() {
+    return settings.board;
+  }
+
+  /** Returns the SHA-256 of the file, if a valid one is in force. */
+  public Optional<Digest> findHash() {
+    return settings.hash;
   }
 
   public int countRules() {
@@ -86,7 +163,9 @@ public final class RuleSet {
     }
     var variables = new RuleVariables(input);
     Verdict verdict = evaluateAllRoundings(variables);
-    if (verdict.action() != Action.MANUAL && readsOutcome(input, variables, verdict)) {
+    if (verdict.action() != Action.MANUAL
+        && verdict.action() != Action.BOARD
+        && readsOutcome(input, variables, verdict)) {
       return new ChangeVerdict(STATE_AFTER_OUTCOME, Optional.empty());
     }
     Optional<Verdict> yesObstacle = Optional.empty();
@@ -203,21 +282,27 @@ public final class RuleSet {
         > input.getLedger().getTimeMs();
   }
 
+  /** A proposer chooses the value, so an undecidable one must not avoid a rule for the board. */
   private Verdict evaluateAllRoundings(RuleVariables variables) {
-    Verdict verdict = findFirstMatch(variables);
-    while (!verdict.isError() && variables.selectNextRounding()) {
+    Verdict first = findFirstMatch(variables);
+    Verdict verdict = first;
+    while (!first.isError() && verdict.action() != Action.BOARD && variables.selectNextRounding()) {
       if (variables.hasTooManyInexactNumbers()) {
-        return MANY_INEXACT_NUMBERS;
+        return lastBoardIndex < 0
+            ? MANY_INEXACT_NUMBERS
+            : new Verdict(Action.BOARD, MANY_INEXACT_NUMBERS.reason(), false);
       }
-      if (findFirstMatch(variables).action() != verdict.action()) {
-        return INEXACT_NUMBER;
+      Verdict other = findFirstMatch(variables);
+      if (other.action() != first.action()) {
+        verdict = other.action() == Action.BOARD ? other : INEXACT_NUMBER;
       }
     }
     return verdict;
   }
 
   private Verdict findFirstMatch(RuleVariables variables) {
-    for (Rule rule : rules) {
+    for (int index = 0; index < rules.size(); index++) {
+      Rule rule = rules.get(index);
       try {
         if (rule.condition().evaluate(variables)) {
           return rule.verdict();
@@ -225,7 +310,9 @@ public final class RuleSet {
       } catch (RuntimeException e) {
         // Skipping a failed rule that votes no would let a later rule vote yes.
         return new Verdict(
-            Action.MANUAL, "rule " + rule.name() + " failed: " + e.getMessage(), true);
+            index <= lastBoardIndex ? Action.BOARD : Action.MANUAL,
+            "rule " + rule.name() + " failed: " + e.getMessage(),
+            true);
       }
     }
     return defaultVerdict;

@@ -7,11 +7,17 @@ import com.google.common.collect.ImmutableList;
  *
  * @param reason the rule that matched, or what deferred the ballot
  * @param isError whether a rule failed, or the policy file is not in force
+ * @param awaitsValidFile whether the ballot is manual only until the policy file is corrected
  */
-public record Verdict(Action action, String reason, boolean isError) {
+public record Verdict(Action action, String reason, boolean isError, boolean awaitsValidFile) {
   /** A proposal takes the last of these that any of its changes has. */
   private static final ImmutableList<Action> PRECEDENCE =
-      ImmutableList.of(Action.YES, Action.ABSTAIN, Action.WEBHOOK, Action.MANUAL, Action.NO);
+      ImmutableList.of(
+          Action.YES, Action.ABSTAIN, Action.WEBHOOK, Action.MANUAL, Action.NO, Action.BOARD);
+
+  public Verdict(Action action, String reason, boolean isError) {
+    this(action, reason, isError, false);
+  }
 
   public static Verdict createManual(String reason) {
     return new Verdict(Action.MANUAL, reason, false);
@@ -19,6 +25,9 @@ public record Verdict(Action action, String reason, boolean isError) {
 
   /** Returns the verdict on two changes that apply together. It is yes only if both are. */
   public Verdict combine(Verdict other) {
+    if (action == other.action) {
+      return awaitsValidFile ? other : this;
+    }
     return PRECEDENCE.indexOf(other.action) > PRECEDENCE.indexOf(action) ? other : this;
   }
 }

@@ -1,0 +1,54 @@
+package coop.cirrane.cli.policy;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import coop.cirrane.cli.ExitCode;
+import coop.cirrane.cli.Output;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.node.policy.BallotRoutes;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "release",
+    description =
+        "Let the current policy judge ballots that are held for the operator or the board, at every given node. It can cast them at once; `policy diff` shows how.",
+    footer = "%nExits with 1 if no node held any of the given proposals.")
+final class BallotsReleaseCommand implements Callable<Integer> {
+  @Mixin private Output output;
+  @Mixin private OperatorOptions operator;
+
+  @Option(
+      names = "--all",
+      description = "Every open ballot that is held for the operator, and none of the board's.")
+  private boolean releasesAll;
+
+  @Parameters(arity = "0..*", paramLabel = "PROPOSAL_ID", description = "The proposals.")
+  private List<String> proposalIds = List.of();
+
+  @Override
+  public Integer call() throws IOException {
+    checkArgument(releasesAll == proposalIds.isEmpty(), "pass either --all or proposal IDs");
+    ObjectNode body = Output.createObject();
+    if (releasesAll) {
+      body.put("all", true);
+    }
+    proposalIds.forEach(
+        id ->
+            body.withArrayProperty("proposal_ids").add(Digest.parseHex("PROPOSAL_ID", id).toHex()));
+    OperatorOptions.Responses responses = operator.callAllNodes(BallotRoutes.RELEASE_PATH, body);
+    ObjectNode result = responses.createResult();
+    result.putArray("nodes").addAll(responses.answers());
+    output.printResult(result);
+    boolean hasReleased =
+        responses.answers().stream().anyMatch(answer -> answer.path("released_count").asInt() > 0);
+    return responses.getExitCode(
+        releasesAll || hasReleased ? ExitCode.SUCCESS : ExitCode.NEGATIVE_RESULT);
+  }
+}

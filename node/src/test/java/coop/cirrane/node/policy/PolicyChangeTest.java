@@ -1,0 +1,165 @@
+package coop.cirrane.node.policy;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.KeyChange;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.crypto.Ed25519PrivateKey;
+import coop.cirrane.node.policy.ManualVoting.Result;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a changed, misspelled or broken policy can do to the ballots that await people. */
+class PolicyChangeTest {
+  private static final String APPROVE_ALL = "version: 2\ndefault: yes\n";
+  private static final String BOARD =
+      "board: {required_count: 1, officers: {ann: '%s'}}\n"
+          .formatted(Ed25519PrivateKey.fromSeed(new byte[32]).getPublicKey().toHex());
+  private static final String RESERVE_ALL = "version: 2\ndefault: board\n" + BOARD;
+
+  @TempDir Path directory;
+  private PolicyFixture fixture;
+
+  @BeforeEach
+  void createFixture() throws IOException {
+    fixture = new PolicyFixture(directory, "version: 2");
+  }
+
+  @AfterEach
+  void closeFixture() throws IOException {
+    fixture.close();
+  }
+
+  private String getAwaitingField(String name) {
+    return fixture.listAwaiting().getLast().path(name).asText();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aManualBallotIsHeldAcrossAPolicyChangeUntilItsRelease(boolean isRestart) throws IOException {
+    SignedProposal proposal = fixture.commitProposal();
+    if (isRestart) {
+      Files.writeString(fixture.policyFile, APPROVE_ALL);
+      fixture.restart();
+    } else {
+      fixture.reload("version: 0");
+      fixture.reload(APPROVE_ALL);
+    }
+    fixture.advanceTime(120_000);
+    assertEquals(Choice.BLANK, fixture.getBallot(proposal));
+    assertEquals(
+        "held until `ballots release`; the policy now gives yes (default)",
+        getAwaitingField("reason"));
+    assertEquals(Choice.YES, fixture.getBallot(fixture.commitProposal()));
+
+    assertTrue(fixture.releaseHold(proposal));
+    assertEquals(Choice.YES, fixture.getBallot(proposal));
+    assertFalse(fixture.releaseHold(proposal));
+  }
+
+  @Test
+  void aHeldBallotGetsNoLateBallotFromANewPolicy() throws IOException {
+    SignedProposal proposal = fixture.commitProposal();
+    fixture.passWithoutThisNode(proposal);
+    fixture.reload(APPROVE_ALL);
+    fixture.advanceTime(1_000);
+    assertEquals(Result.LATE, fixture.castVote(proposal, Choice.NO));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{when: proposal_type == 'bylwa', vote: manual}",
+        "{when: \"'bylwa' == proposal_type\", vote: no}",
+        "{when: \"proposal_type in ['node_ban', 'bylwa']\", vote: manual}",
+        "{when: proposal_type.startsWith('bylwa'), vote: manual}",
+        "{when: proposal_type != 'bylwa', vote: yes}",
+        "{when: \"!(proposal_type in ['bylwa'])\", vote: yes}"
+      })
+  void anUnknownTypeWithholdsYesUnlessItIsExpected(String rule) throws IOException {
+    String policy = APPROVE_ALL + "rules: [" + rule + "]\n";
+    fixture.reload(policy);
+    SignedProposal proposal = fixture.commitProposal();
+    assertEquals(Choice.BLANK, fixture.getBallot(proposal));
+    assertTrue(getAwaitingField("reason").contains("names the type \"bylwa\""));
+    assertEquals(List.of("bylwa"), fixture.engine.getStatus().toHealth().unknownTypes());
+
+    fixture.reload(policy + "expected_types: [bylwa]");
+    assertEquals(Choice.YES, fixture.getBallot(proposal));
+  }
+
+  @Test
+  void aTypeThatTheCharterAddsBecomesKnown() throws IOException {
+    fixture.reload(PolicyFixture.DEFERRING_POLICY);
+    SignedProposal proposal = fixture.commitProposal();
+    fixture.approveProposals(
+        fixture.chain.createProposal(
+            ProposalType.CHARTER_CHANGE, "bylwa", "{\"threshold_percent\":80}"));
+    fixture.commitEmptyBlock();
+    fixture.advanceTime(1_000);
+    assertEquals(Choice.YES, fixture.getBallot(proposal));
+  }
+
+  @Test
+  void aReservedProposalStaysWithTheBoardUntilThePolicyAndTheOperatorReleaseIt()
+      throws IOException {
+    SignedProposal proposal = fixture.commitProposal();
+    fixture.reload(RESERVE_ALL);
+    assertTrue(fixture.releaseHold(proposal));
+    assertEquals(Result.RESERVED, fixture.castVote(proposal, Choice.YES));
+
+    Files.writeString(fixture.policyFile, APPROVE_ALL);
+    fixture.restartEngine();
+    assertEquals(Result.RESERVED, fixture.castVote(proposal, Choice.YES));
+    assertEquals(0, fixture.await(fixture.engine.getManualVoting().releaseOperatorHolds()));
+    fixture.runTasks();
+    assertEquals("board", getAwaitingField("awaiting"));
+    assertTrue(fixture.releaseHold(proposal));
+    assertEquals(Choice.YES, fixture.getBallot(proposal));
+  }
+
+  @Test
+  void aTokenCannotVoteBeforeAReloadReachesTheProposal() throws IOException {
+    SignedProposal last = Stream.generate(fixture::commitProposal).limit(20).toList().getLast();
+    fixture.startReload(RESERVE_ALL);
+    assertEquals(Result.RESERVED, fixture.castVote(last, Choice.YES));
+  }
+
+  @Test
+  void aTokenCannotVoteWhileTheFileOfABoardIsInvalid() throws IOException {
+    fixture.reload(RESERVE_ALL);
+    Files.writeString(fixture.policyFile, "version: 0");
+    fixture.restart();
+    SignedProposal proposal = fixture.commitProposal();
+    assertEquals(Result.RESERVED, fixture.castVote(proposal, Choice.YES));
+    fixture.reload("version: 2");
+    assertEquals(Result.ACCEPTED, fixture.castVote(proposal, Choice.YES));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{}", "500.00000000000000001", "501"})
+  void aValueThatTheRulesCannotJudgeDoesNotAvoidTheBoard(String value) throws IOException {
+    fixture.reload(
+        APPROVE_ALL
+            + BOARD
+            + "rules: [{when: value < 0, vote: no}, {when: value > 500, vote: board}]");
+    SignedProposal proposal =
+        fixture.commitProposal(
+            new KeyChange(PolicyFixture.TYPE, "a", "-1"),
+            new KeyChange(PolicyFixture.TYPE, "b", value));
+    assertEquals(Result.RESERVED, fixture.castVote(proposal, Choice.YES));
+  }
+}
