@@ -37,7 +37,7 @@ record MirrorReporter(MirrorLedger ledger, Sources sources) {
         List.of(),
         List.of(),
         VersionStatus.create(epoch, Release.CURRENT, Map.of()),
-        new BallotHealth(false, false, false, 0, 0, 0),
+        new BallotHealth(false, false, false, 0, 0, 0, null, List.of()),
         null,
         null,
         new MirrorStatus(
