@@ -1,6 +1,5 @@
 package coop.cirrane.faults.checker;
 
-import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.NodeInfo;
@@ -115,7 +114,7 @@ final class BallotCheck {
       }
       return hasLostDiskSince(node.nodeId(), vote.startNs()) ? Status.LOST_WITH_DISK : Status.LOST;
     }
-    if (expectedChoices.getChoice(node, ballots.proposalId(), proposal) == Choice.BLANK) {
+    if (!expectedChoices.isChoiceAvailable(node, ballots.proposalId(), proposal)) {
       return Status.NOT_CAST;
     }
     if (ExpectedChoices.isLongLived(proposal, ledger.items.getLast().entry().timestampMs())) {

@@ -18,6 +18,9 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class ExpectedChoices {
   private static final long MIN_REMAINING_LIFETIME_MS = 600_000;
 
+  /** The {@code timeout_ms} of the devnet policy. */
+  private static final long MAX_RESPONSE_MS = 10_000;
+
   private final DelayedPattern delayedPattern;
   private final Map<String, Integer> thresholdsByType = new HashMap<>();
   private final Map<NodeInfo, VotePattern.Voter> voters = new ConcurrentHashMap<>();
@@ -66,6 +69,17 @@ public final class ExpectedChoices {
     return VotePattern.fromKey(getKey(proposal)).isYes(proposalId.word0(), voter)
         ? Choice.YES
         : Choice.NO;
+  }
+
+  /** Returns whether the node's policy gives a choice, however often the node has to ask. */
+  public boolean isChoiceAvailable(NodeInfo node, Digest proposalId, Proposal proposal) {
+    // The response time depends on a request's first proposal, so it can time out in each retry.
+    return getChoice(node, proposalId, proposal) != Choice.BLANK
+        && !(isDelayed(proposal)
+            && delayedPattern
+                .findNode(node.nodeId())
+                .filter(webhook -> webhook.getResponseDelayMs(proposalId.word0()) > MAX_RESPONSE_MS)
+                .isPresent());
   }
 
   /** {@code symbol} is a character of {@code Answer.Decided#choices}. */

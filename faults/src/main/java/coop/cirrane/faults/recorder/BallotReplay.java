@@ -170,9 +170,8 @@ final class BallotReplay {
         int index = snapshot.indexOf(nodeId);
         if (index >= 0
             && !column.hasValidBallot(snapshot.getVoterNumber(index))
-            && expectedChoices.getChoice(
-                    snapshot.getNode(index), column.signed.id(), column.signed.proposal())
-                != Choice.BLANK) {
+            && expectedChoices.isChoiceAvailable(
+                snapshot.getNode(index), column.signed.id(), column.signed.proposal())) {
           missingCount++;
         }
       }
