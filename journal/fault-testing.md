@@ -145,3 +145,18 @@ block builder were equal, and so were the decoders' verdicts on 96,000 mutated b
 
 In the last two runs `bench` counted 170 and 154 wrong outcomes. It assumes the genesis thresholds, and `record` had raised one from 75% to
 78%. In the last run all 154 were of that type and epoch, and a recount at 78% left none.
+
+## Earlier results
+
+**Rules version 4.** At commit `83db99c1`, with the default seed and rate, the 18 scenarios other than `smoke` and `weight_change` gave no wrong answer in
+814,752 submissions, and 16 passed. They ran up to four at a time on a shared, overloaded 32-core VM, most without the optimizing compiler.
+`fast_sync` exceeded its 90 s for the backfill, and `heaviest_paused` its first 5 s. Both passed in one further run with more idle cores;
+[the journal](reproductions-under-rules-4.md#failures-under-load) has both results.
+
+**Rules version 2.** At commit `04b6a80b`, 125 nodes and a double signer ran on 18 machines in three regions, with `record` for 250 s beside a `bench` of 3,000
+proposals/s under independent and then delayed votes. `check` found no violation in 58,671 submissions, 545,511 entries and 13 epochs, and
+compared 14.7 million ballots across epochs. The faults were two pauses, two partitions, a restart, a wipe, a rollback, a power cut of one
+machine and one of all. `bench` got no receipt within 40 s for 2% of its independent proposals, and for 58% of the delayed ones, during which
+all machines lost power.
+
+[The journal](component-measurements.md#fault-runs-under-rules-version-1) has the runs under rules version 1.

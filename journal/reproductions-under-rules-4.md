@@ -3,7 +3,7 @@
 **Problem.** Each bug of an earlier release has a script that reproduces it on real processes. Version 4 replaced the ballot path, the receipts
 and the peer protocol, and most storage tests still build chains of version 3. A fix could therefore have been lost without a failing test.
 
-**Method.** The scripts and the [fault scenarios](../docs/internals/fault-testing.md#results) ran on commit `83db99c1`, on a shared 32-core VM with a load
+**Method.** The scripts and the [fault scenarios](fault-testing.md#earlier-results) ran on commit `83db99c1`, on a shared 32-core VM with a load
 average of up to 195. Most nodes ran without the optimizing compiler, to save CPU time. The script for a damaged startup cache was not run.
 Every script that this file does not name passed; two of them needed a second run, after their set-up had timed out under load.
 
