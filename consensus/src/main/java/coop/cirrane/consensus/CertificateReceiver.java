@@ -62,6 +62,9 @@ final class CertificateReceiver {
               List.of()));
     } else if (certificates.isNeeded(certificate.statement())) {
       certificates.add(certificate);
+      if (certificate.kind() == VoteKind.FINALIZE) {
+        context.schedule.getTerms().onFinalized(certificate.view());
+      }
       shared.offenses.addCertificate(certificate);
       shared.recovery.checkCertificate(certificate);
       if (certificate.kind() != VoteKind.NULLIFY) {

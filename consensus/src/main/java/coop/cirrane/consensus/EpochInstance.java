@@ -18,6 +18,7 @@ import coop.cirrane.consensus.ordering.EscalatedInput;
 import coop.cirrane.consensus.ordering.Escalator;
 import coop.cirrane.consensus.ordering.Heartbeats;
 import coop.cirrane.consensus.ordering.InputPipeline;
+import coop.cirrane.consensus.ordering.Objector;
 import coop.cirrane.consensus.ordering.ProgressMonitor;
 import coop.cirrane.consensus.ordering.Proposer;
 import coop.cirrane.consensus.ordering.VoteCollector;
@@ -25,6 +26,7 @@ import coop.cirrane.consensus.ordering.Voter;
 import coop.cirrane.consensus.pacing.Availability;
 import coop.cirrane.consensus.pacing.CatchUpRules;
 import coop.cirrane.consensus.pacing.Pacemaker;
+import coop.cirrane.consensus.protocol.Terms;
 import coop.cirrane.consensus.records.RecordSender;
 import coop.cirrane.consensus.recovery.Recovery;
 import coop.cirrane.consensus.safety.BlockTree;
@@ -43,6 +45,7 @@ import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.engine.EngineState;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -69,6 +72,7 @@ final class EpochInstance {
   final ProgressMonitor monitor;
   final Availability availability;
   final EscalatedInput escalatedInput;
+  final Objector objector;
   final CertificateReceiver certificateReceiver;
   final EpochMessageHandler messages;
   final StatusReporter status;
@@ -84,7 +88,7 @@ final class EpochInstance {
   private final Heartbeats heartbeats;
   private final Escalator escalator;
 
-  private LeaderTargets targets = new LeaderTargets(-1, -1, 0);
+  private LeaderTargets targets = new LeaderTargets(-1, -1, -1, 0);
   private long followedWindow = -1;
 
   EpochInstance(EpochContext context, SharedComponents shared) {
@@ -140,6 +144,7 @@ final class EpochInstance {
     submissions = new SubmissionRouter(context, tree, pacemaker, pipeline.getMempool(), outbox);
 
     escalator = new Escalator(context, certificates, pacemaker, voter, pipeline, escalatedInput);
+    objector = new Objector(context, certificates, tree, pacemaker, pipeline, escalatedInput);
     heartbeats = new Heartbeats(context, certificates, pacemaker, availability, voter, proposer);
     monitor =
         new ProgressMonitor(
@@ -165,12 +170,15 @@ final class EpochInstance {
   /** Loads what this node stored in this epoch before it started. It verified all of it then. */
   void restoreState(List<SignedBlock> storedBlocks) {
     long epochNumber = context.getEpochNumber();
-    context
-        .replica
-        .ledger()
-        .findLatestHead()
-        .filter(head -> head.header().epoch() == epochNumber)
-        .ifPresent(head -> certificates.add(head.toCertificate()));
+    Optional<Head> head =
+        context.replica.ledger().findLatestHead().filter(it -> it.header().epoch() == epochNumber);
+    head.ifPresent(latest -> certificates.add(latest.toCertificate()));
+    Terms terms = context.schedule.getTerms();
+    LedgerState finalized = context.replica.getFinalizedState();
+    (finalized instanceof EngineState state ? state.findHeader() : head.map(Head::header))
+        .filter(header -> header.epoch() == epochNumber)
+        .ifPresent(header -> terms.restore(header, this::findStoredHeader));
+    head.ifPresent(latest -> terms.onFinalized(latest.header().view()));
     for (JournalRecord.SignedVote vote : recovery.getHistory().getVotes(epochNumber)) {
       vote.notarization()
           .filter(notarization -> certificates.isNeeded(notarization.statement()))
@@ -184,6 +192,14 @@ final class EpochInstance {
     }
     pacemaker.updateView();
     context.setTargets(pacemaker.computeTargets());
+  }
+
+  private Optional<BlockHeader> findStoredHeader(long height) {
+    return context
+        .replica
+        .ledger()
+        .readChain(height, 0, 1)
+        .map(segment -> segment.blocks().getFirst().header());
   }
 
   void startEpoch() {
@@ -278,6 +294,8 @@ final class EpochInstance {
   void onCommitted(ExecutedBlock executed, Optional<Head> head) {
     Block block = executed.block();
     certificates.onCommitted(block.view());
+    context.schedule.getTerms().onCommitted(block.view(), block.header().leaderIndex());
+    monitor.onCommitted();
     tree.prune();
     caster.onCommitted(executed);
     submissions.onCommitted(block, head);
@@ -292,6 +310,7 @@ final class EpochInstance {
       caster.resendBallots(targets);
     }
     escalator.escalateIfDue();
+    objector.objectIfDue();
     shared.clockProbe.tick(
         context,
         voter.hasRefusedBlockTime()
@@ -309,6 +328,7 @@ final class EpochInstance {
   }
 
   void restartTimers() {
+    objector.onResumed();
     pacemaker.restartTimers();
   }
 

@@ -51,6 +51,8 @@ final class EpochMessageHandler {
         instance.pacemaker.onDecline(senderIndex, decline.window());
         instance.monitor.nullifyIfDue();
       }
+      case Message.Objection objection ->
+          instance.objector.onObjection(senderIndex, objection.window());
       case Message.Status status -> onStatus(senderIndex, status);
       case Message.CertificateRequest request ->
           context.send(

@@ -12,6 +12,7 @@ import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.consensus.mempool.Outbox;
 import coop.cirrane.consensus.pacing.ClockProbe;
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.consensus.read.BarrierResult;
 import coop.cirrane.consensus.read.Reachability;
 import coop.cirrane.consensus.recovery.RecoveryStatus;
@@ -206,6 +207,11 @@ public final class Replica {
 
   public ReplicaStatus getStatus() {
     return getLoop().getInstance().status.getStatus();
+  }
+
+  /** Returns the current epoch's schedule, which follows this node's commits. Only read it. */
+  public Schedule getSchedule() {
+    return getLoop().getInstance().context.schedule;
   }
 
   /** Returns why this node refuses every submission at present, if it does. */

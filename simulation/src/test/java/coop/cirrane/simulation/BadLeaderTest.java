@@ -8,6 +8,7 @@ import coop.cirrane.consensus.host.ReplicaConfig;
 import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Schedule;
+import coop.cirrane.consensus.protocol.Terms;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Outcome;
@@ -71,7 +72,7 @@ class BadLeaderTest extends ClusterTest {
 
   /** Ends windows until the next leaders, from the current one on, are as given. */
   private void rotateUntilLeaders(IntPredicate... conditions) {
-    Schedule schedule = new Schedule(getEpoch());
+    Schedule schedule = cluster.getSchedule();
     rotateLeaderUntil(
         _ ->
             IntStream.range(0, conditions.length)
@@ -138,7 +139,7 @@ class BadLeaderTest extends ClusterTest {
   }
 
   @Test
-  void aWindowWhoseViewsEachEndJustInTimeIsBounded() {
+  void aContestedTermWhoseViewsEachEndJustInTimeIsBounded() {
     boolean[] isActive = {false};
     Behavior staggerer =
         new Behavior() {
@@ -159,6 +160,8 @@ class BadLeaderTest extends ClusterTest {
     isActive[0] = true;
     long window = getWindow();
     long startMs = cluster.getWallTimeMs();
+    Message objection = new Message.Objection(0, window);
+    getFollowers().forEach(node -> node.execute(replica -> replica.onMessage("n0001", objection)));
     while (getWindow() == window) {
       submitProposal();
       cluster.advanceTime(Duration.ofMillis(50));
@@ -236,8 +239,8 @@ class BadLeaderTest extends ClusterTest {
           @Override
           public void send(NodeProcess process, List<String> peerIds, Message message) {
             if (message instanceof Message.BlockProposal proposal
-                && Views.isWindowStart(proposal.block().block().view() + 1)) {
-              int successor = new Schedule(getEpoch()).getLeader(getWindow() + 1);
+                && Terms.isRenewalView(proposal.block().block().view())) {
+              int successor = cluster.getSchedule().getLeader(getWindow() + 1);
               process.transmit(List.of(cluster.getNode(successor).getId()), message);
             } else if (!(message instanceof Message.Status status
                 && status.proposal().isPresent())) {
@@ -269,7 +272,7 @@ class BadLeaderTest extends ClusterTest {
                     AdaptiveLeader.LastBlock.ALL_NODES,
                     0));
     start(createOptions(seed, 7).setBehavior(0, spoiler).setRegionIndexes(_ -> 0));
-    Schedule schedule = new Schedule(getEpoch());
+    Schedule schedule = cluster.getSchedule();
     cluster
         .getNetwork()
         .setFilter(

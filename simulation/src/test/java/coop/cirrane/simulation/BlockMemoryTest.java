@@ -198,7 +198,7 @@ class BlockMemoryTest extends ClusterTest {
   }
 
   private Digest signFarChain() {
-    Schedule schedule = new Schedule(getEpoch());
+    Schedule schedule = cluster.getSchedule();
     Digest parentHash = new Digest(1, 2, 3, 4);
     for (long view = 32_000_000; offeredBlocks.size() < ANCESTOR_COUNT; view++) {
       if (schedule.getLeader(Views.getWindow(view)) == 0) {

@@ -164,7 +164,9 @@ abstract class ClusterTest {
   /** Returns whether {@code node} leads the window after its current one. */
   boolean isNextLeader(SimulatedNode node) {
     long window = Views.getWindow(node.getStatus().view());
-    return new Schedule(getEpoch()).getLeader(window + 1) == node.getIndex();
+    Schedule schedule = cluster.getSchedule();
+    return schedule.getLeader(window + (schedule.getTerms().isContinued(window + 1) ? 2 : 1))
+        == node.getIndex();
   }
 
   /** Ends windows until {@code condition} holds for the leader. */

@@ -88,7 +88,7 @@ class DeadlineTest extends ClusterTest {
     options.setBehavior(0, new AdaptiveLeader(_ -> censoring));
     options.setBehavior(1, new AdaptiveLeader(_ -> censoring));
     start(options);
-    Schedule schedule = new Schedule(getEpoch());
+    Schedule schedule = cluster.getSchedule();
     rotateLeaderUntil(
         _ -> {
           long window = Views.getWindow(cluster.getNewestStatus().view());

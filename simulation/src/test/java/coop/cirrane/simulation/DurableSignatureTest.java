@@ -605,7 +605,7 @@ class DurableSignatureTest extends OffenseTest {
   /** An aggregator keeps and broadcasts each vote of a {@code Signatures} message. */
   private List<SimulatedNode> listNonAggregators() {
     long window = Views.getWindow(cluster.getLeader().getStatus().view());
-    Schedule schedule = new Schedule(getEpoch());
+    Schedule schedule = cluster.getSchedule();
     List<SimulatedNode> holders = new ArrayList<>(cluster.getHonestNodes());
     for (int offset = 3; offset <= 5; offset++) {
       holders.remove(cluster.getNode(schedule.getLeader(window + offset)));

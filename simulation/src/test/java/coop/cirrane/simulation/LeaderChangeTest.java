@@ -12,6 +12,7 @@ import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.consensus.protocol.SubmittedRecord;
+import coop.cirrane.consensus.protocol.Terms;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
@@ -50,6 +51,7 @@ class LeaderChangeTest extends ClusterTest {
   private static final int MIN_TIMEOUT_MS = ReplicaConfig.DEFAULT.viewTimeoutMs();
 
   private boolean isFaultActive;
+  private long initialNullifiedCount;
 
   /** The values make each block too large for half of the block interval. */
   private void submitFor(Duration duration) {
@@ -60,12 +62,24 @@ class LeaderChangeTest extends ClusterTest {
     }
   }
 
+  /** Like {@link #submitFor}, and one node objects to every term. */
+  private void submitAndObjectFor(Duration duration) {
+    for (long elapsedMs = 0; elapsedMs < duration.toMillis(); elapsedMs += 10) {
+      Message objection = new Message.Objection(0, getWindow());
+      String senderId = cluster.getActiveNodes().getLast().getId();
+      for (SimulatedNode node : cluster.getActiveNodes()) {
+        node.execute(replica -> replica.onMessage(senderId, objection));
+      }
+      submitFor(Duration.ofMillis(10));
+    }
+  }
+
   private long getWindow() {
     return Views.getWindow(cluster.getNewestStatus().view());
   }
 
   private long countNullifiedWindows() {
-    return countNullifiedWindows(cluster.getActiveNodes().getLast());
+    return countNullifiedWindows(cluster.getActiveNodes().getLast()) - initialNullifiedCount;
   }
 
   /** Returns the time from the previous block to each first block of a window. */
@@ -81,8 +95,8 @@ class LeaderChangeTest extends ClusterTest {
   }
 
   /**
-   * A window ends by its views at 45 ms, and otherwise by its time. A notarization takes up to the
-   * longest round trip, of 70 ms, and three syncs.
+   * A term ends before its renewal at 45 and 55 ms, and otherwise by its time. A notarization takes
+   * up to the longest round trip, of 70 ms, and three syncs.
    */
   @ParameterizedTest(name = "blockIntervalMs={0}")
   @CsvSource({"45, 80", "55, 80", "100, 100"})
@@ -90,7 +104,7 @@ class LeaderChangeTest extends ClusterTest {
     start(createOptions(1, 9).setConfig(Configs.createWithInterval(blockIntervalMs)));
     long height = getCommittedHeight();
 
-    submitFor(Duration.ofSeconds(10));
+    submitAndObjectFor(Duration.ofSeconds(10));
 
     List<Long> gapsMs = listHandoffGapsMs(height);
     assertTrue(gapsMs.size() >= 6 && Collections.max(gapsMs) <= maxGapMs, "gaps in ms: " + gapsMs);
@@ -106,7 +120,7 @@ class LeaderChangeTest extends ClusterTest {
     Table<Integer, Long, Long> entryTimesMs = HashBasedTable.create();
     recordWindowEntries(entryTimesMs);
 
-    submitFor(Duration.ofSeconds(10));
+    submitAndObjectFor(Duration.ofSeconds(10));
 
     List<Block> blocks = cluster.getInvariants().getBlocks();
     List<Long> delaysMs = new ArrayList<>();
@@ -144,20 +158,26 @@ class LeaderChangeTest extends ClusterTest {
         .orElseThrow();
   }
 
-  /** Runs load until a window has just begun whose leader does not lead the next two. */
+  /** Runs load until a window has just begun whose leader is not one of its next two successors. */
   private SimulatedNode startLoad(long seed) {
     start(createOptions(seed, 9).setConfig(Configs.createWithInterval(45)));
-    submitFor(Duration.ofSeconds(2));
-    Schedule schedule = new Schedule(getEpoch());
-    long window = getWindow() + 1;
-    while (schedule.getLeader(window) == schedule.getLeader(window + 1)
-        || schedule.getLeader(window) == schedule.getLeader(window + 2)) {
-      window++;
-    }
+    rotateUntilDistinctLeaders(3);
+    long window = getWindow() + 2;
     while (getWindow() < window) {
       submitFor(Duration.ofMillis(10));
     }
-    return cluster.getNode(schedule.getLeader(window));
+    return cluster.getLeader();
+  }
+
+  private void rotateUntilDistinctLeaders(int count) {
+    rotateLeaderUntil(
+        _ ->
+            LongStream.range(getWindow(), getWindow() + count)
+                    .map(cluster.getSchedule()::getLeader)
+                    .distinct()
+                    .count()
+                == count);
+    initialNullifiedCount = countNullifiedWindows(cluster.getActiveNodes().getLast());
   }
 
   @ParameterizedTest(name = "seed={0}, delayMs={1}")
@@ -216,26 +236,18 @@ class LeaderChangeTest extends ClusterTest {
   @Test
   void threeAbsentLeadersInARowCostNoTimeout() {
     start(createOptions(1, 13).setConfig(Configs.createWithInterval(70)));
-    Schedule schedule = new Schedule(getEpoch());
+    Schedule schedule = cluster.getSchedule();
+    rotateUntilDistinctLeaders(6);
     long window = getWindow() + 2;
-    while (LongStream.rangeClosed(window - 2, window + 3)
-            .map(schedule::getLeader)
-            .distinct()
-            .count()
-        < 6) {
-      window++;
-    }
-    while (getWindow() < window - 2) {
-      submitFor(Duration.ofMillis(10));
-    }
+    SimulatedNode successor = cluster.getNode(schedule.getLeader(window + 3));
     LongStream.range(window, window + 3)
         .forEach(absent -> cluster.getNode(schedule.getLeader(absent)).pause());
-    long height = getCommittedHeight();
-    submitFor(Duration.ofSeconds(5));
+    long height = getCommittedHeight() + 1;
+    submitAndObjectFor(Duration.ofMillis(4_500));
 
     long gapMs = measureMaxGapMs(height);
     assertTrue(gapMs < 350, "no block for " + gapMs + " ms");
-    assertEquals(3, countNullifiedWindows(cluster.getNode(schedule.getLeader(window + 3))));
+    assertEquals(initialNullifiedCount + 3, countNullifiedWindows(successor));
   }
 
   /** It misses the nullification when that forms, and its own requests reach no holder. */
@@ -244,7 +256,7 @@ class LeaderChangeTest extends ClusterTest {
     start(createOptions(1, 7));
     rotateLeaderUntil(leader -> !isNextLeader(leader));
     long window = getWindow() + 1;
-    SimulatedNode successor = cluster.getNode(new Schedule(getEpoch()).getLeader(window));
+    SimulatedNode successor = cluster.getNode(cluster.getSchedule().getLeader(window));
     long healMs = cluster.getWallTimeMs() + 170;
     cluster
         .getNetwork()
@@ -308,7 +320,7 @@ class LeaderChangeTest extends ClusterTest {
           @Override
           public void send(NodeProcess process, List<String> peerIds, Message message) {
             if (message instanceof Message.BlockProposal proposal
-                && Views.isWindowStart(proposal.block().block().view() + 1)) {
+                && isLastViewBeforeRenewal(proposal.block().block().view())) {
               long window = Views.getWindow(proposal.block().block().view());
               String successorId = new Adversary(process).getLeaderId(window + 1);
               List<String> otherIds = new ArrayList<>(new Adversary(process).getPeerIds());
@@ -324,7 +336,7 @@ class LeaderChangeTest extends ClusterTest {
     start(new ClusterOptions(2, List.of(30, 14, 14, 14, 14, 14)).setBehavior(0, spoiler));
 
     while (getWindow() < 24) {
-      submitFor(Duration.ofMillis(100));
+      submitAndObjectFor(Duration.ofMillis(100));
     }
 
     Set<Long> lostWindows = new HashSet<>();
@@ -337,6 +349,10 @@ class LeaderChangeTest extends ClusterTest {
         .getBlocks()
         .forEach(block -> lostWindows.remove(Views.getWindow(block.view())));
     assertEquals(Set.of(), lostWindows);
+  }
+
+  private static boolean isLastViewBeforeRenewal(long view) {
+    return !Terms.isRenewalView(view) && Terms.isRenewalView(view + 1);
   }
 
   @Test
@@ -387,7 +403,7 @@ class LeaderChangeTest extends ClusterTest {
           }
         };
     start(createOptions(1, 7).setBehavior(0, censor));
-    Schedule schedule = new Schedule(getEpoch());
+    Schedule schedule = cluster.getSchedule();
     rotateLeaderUntil(leader -> !leader.isHonest() && schedule.getLeader(getWindow() + 1) != 0);
     SignedProposal own = createProposal(LIFETIME);
     cluster.getNode(0).execute(replica -> replica.submitProposal(own));

@@ -218,7 +218,7 @@ class RecoveryTest extends ClusterTest {
   @Test
   void aRejoinedLeaderThatRestartsAgainDoesNotProposeInItsFirstWindow() {
     start(createOptions(1, 4));
-    Schedule schedule = new Schedule(getEpoch());
+    Schedule schedule = cluster.getSchedule();
     rotateLeaderUntil(
         leader ->
             leader.getIndex() != 0

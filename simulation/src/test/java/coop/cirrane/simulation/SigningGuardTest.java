@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.protocol.Message;
-import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Outcome;
@@ -157,6 +156,6 @@ class SigningGuardTest extends ClusterTest {
   }
 
   private int getNextLeaderIndex() {
-    return new Schedule(getEpoch()).getLeader(getCurrentWindow() + 1);
+    return cluster.getSchedule().getLeader(getCurrentWindow() + 1);
   }
 }

@@ -30,7 +30,7 @@ class SlowNetworkTest extends ClusterTest {
     cluster.getNodes().forEach(node -> cluster.getNetwork().setSendDelayMs(node, delayMs));
 
     assertEquals(Outcome.PASSED, client.waitForOutcome(submitProposal(), Duration.ofMinutes(3)));
-    Schedule schedule = new Schedule(getEpoch());
+    Schedule schedule = cluster.getSchedule();
     long downLeaderCount =
         LongStream.range(
                 Views.getWindow(initial.view()), Views.getWindow(observer.getStatus().view()))

@@ -119,7 +119,7 @@ class SlowNodeTest extends ClusterTest {
             .map(block -> Views.getWindow(block.view()))
             .distinct()
             .toList();
-    Schedule schedule = new Schedule(getEpoch());
+    Schedule schedule = cluster.getSchedule();
     List<Long> ownWindows =
         LongStream.range(windows.getFirst(), windows.getLast())
             .filter(window -> schedule.getLeader(window) == 0)

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
+import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.protocol.BlockPart;
 import coop.cirrane.consensus.protocol.BodySegment;
 import coop.cirrane.consensus.protocol.Inputs;
@@ -19,6 +20,7 @@ import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.vote.Views;
+import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.byzantine.PartForger;
 import coop.cirrane.simulation.cluster.ClusterOptions;
@@ -367,7 +369,8 @@ class StreamingTest extends ClusterTest {
     }
     cluster.advanceTime(Duration.ofMillis(100));
     assertEquals(4 * adversary.getPeerIds().size(), messageCounts.count(Message.Part.class));
-    assertTrue(hasEvent("is not signed by its leader"));
+    // The sender may be honest, and expect another leader.
+    assertFalse(hasEvent("ignoring"));
 
     submitBurst().forEach(proposal -> client.waitForOutcome(proposal, TIMEOUT));
   }
@@ -406,7 +409,6 @@ class StreamingTest extends ClusterTest {
     Adversary adversary = startWithFaultyLeader();
     rotateLeaderUntil(leader -> !leader.isHonest() && isNextLeader(leader) == leadsNextWindow);
     long firstView = adversary.getStatus().view();
-    long lastWindow = Views.getWindow(firstView) + (leadsNextWindow ? 1 : 0);
     SimulatedNode gateway = getFollowers().getFirst();
     Multiset<Long> forwardedViews = TreeMultiset.create();
     countMessages(
@@ -427,15 +429,18 @@ class StreamingTest extends ClusterTest {
     cluster.advanceTime(Duration.ofMillis(300));
 
     assertEquals(
-        LongStream.rangeClosed(firstView, Views.getLastView(lastWindow)).boxed().toList(),
+        LongStream.rangeClosed(firstView, Views.getLastView(Views.getWindow(firstView)))
+            .boxed()
+            .toList(),
         List.copyOf(forwardedViews.elementSet()));
     assertTrue(
         forwardedViews.entrySet().stream().allMatch(entry -> entry.getCount() <= 2),
         forwardedViews.toString());
   }
 
-  @Test
-  void theNextLeaderCannotMakeTheCurrentOneAGatewayOrFillTheNetwork() {
+  @ParameterizedTest(name = "isTermEnding={0}")
+  @ValueSource(booleans = {false, true})
+  void theNextLeaderCannotMakeTheCurrentOneAGatewayOrFillTheNetwork(boolean isTermEnding) {
     Adversary adversary = startWithFaultyLeader();
     rotateLeaderUntil(
         node ->
@@ -453,8 +458,12 @@ class StreamingTest extends ClusterTest {
           if (message instanceof Message.Part sent && sender.isHonest()) {
             (sender.equals(leader) ? idsOfLeader : forwardedIds).add(sent.part().id());
           }
-          return true;
+          return sender.equals(leader) || !carries(message, VoteKind.NULLIFY);
         });
+    if (isTermEnding) {
+      leader.execute(Replica::yieldLeadership);
+      cluster.advanceTime(Duration.ofMillis(100));
+    }
     for (int index = 0; index < 100; index++) {
       for (SimulatedNode node : List.of(leader, gateway)) {
         PartId id = new PartId(firstView + (node.equals(leader) ? 0 : 1), index);
@@ -468,6 +477,7 @@ class StreamingTest extends ClusterTest {
 
     // The leader still takes its turns as its group's relay. 48 parts are 3 MiB.
     assertTrue(idsOfLeader.size() < 48, idsOfLeader.size() + " parts");
-    assertEquals(48, forwardedIds.stream().filter(id -> id.view() > firstView).count());
+    assertEquals(
+        isTermEnding ? 48 : 0, forwardedIds.stream().filter(id -> id.view() > firstView).count());
   }
 }

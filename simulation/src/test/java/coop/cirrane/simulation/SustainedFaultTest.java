@@ -137,7 +137,7 @@ class SustainedFaultTest extends ClusterTest {
   @Test
   void aCertificateThatOnlyAVeryLightNodeHoldsReachesTheOthers() {
     start(new ClusterOptions(1, List.of(10_000, 10_000, 1, 10_000)).setBehavior(0, SCRIPTED));
-    Schedule schedule = new Schedule(getEpoch());
+    Schedule schedule = cluster.getSchedule();
     rotateLeaderUntil(
         leader ->
             leader.getIndex() == 0

@@ -162,7 +162,7 @@ final class PendingRecords {
           nowMs - record.sentMs
               >= (record.bucket == TokenBucket.LATE ? LATE_RESEND_INTERVAL_MS : RESEND_INTERVAL_MS);
       SubmittedRecord signed = record.signed;
-      if (signed == null || (!isOverdue && record.sentWindow >= targets.lastWindow())) {
+      if (signed == null || (!isOverdue && !targets.hasLeaderAfter(record.sentWindow))) {
         continue;
       }
       RecordRefusal refusal = epoch.getTipState().checkRecord(signed.record(), 0).orElse(null);

@@ -97,7 +97,8 @@ public final class PartReceiver {
     boolean isNear =
         id.isOutline()
             ? relay.isWithinLead(id.view())
-            : Views.getWindow(id.view()) <= certificates.getCurrentWindow() + 1;
+            : Views.getWindow(id.view()) <= certificates.getCurrentWindow() + 1
+                && relay.isLeaderDue(Views.getWindow(id.view()));
     if (context.selfIndex < 0 || !isNear || isObsolete(id.view())) {
       return;
     }
@@ -159,10 +160,11 @@ public final class PartReceiver {
   }
 
   private boolean authenticatePart(int senderIndex, int leaderIndex, BlockPart part) {
-    boolean isValid =
-        (part.key().equals(verifiedKeysByNode.get(leaderIndex))
-                || part.key().verify(context.replica.scheme(), context.epoch, leaderIndex))
-            && part.verify(context.replica.scheme(), context.epoch.id());
+    if (!part.key().equals(verifiedKeysByNode.get(leaderIndex))
+        && !part.key().verify(context.replica.scheme(), context.epoch, leaderIndex)) {
+      return false; // An honest sender expects another leader while one of the two lacks a commit.
+    }
+    boolean isValid = part.verify(context.replica.scheme(), context.epoch.id());
     if (isValid) {
       verifiedKeysByNode.put(leaderIndex, part.key());
     } else {

@@ -64,7 +64,13 @@ public final class Relay {
         Views.getWindow(view) > currentWindow
             ? Views.getFirstView(currentWindow + 1)
             : certificates.getCurrentView();
-    return view < leadStartView + MAX_VIEW_LEAD;
+    return view < leadStartView + MAX_VIEW_LEAD && isLeaderDue(Views.getWindow(view));
+  }
+
+  /** A successor must not occupy the views of a window into which the term will be continued. */
+  boolean isLeaderDue(long window) {
+    return window <= Math.max(certificates.getCurrentWindow(), context.getTargets().lastWindow())
+        || context.isContinued(window);
   }
 
   /** Returns the nodes that a leader sends a small block to, besides its gateways. */

@@ -28,7 +28,7 @@ public final class EpochContext {
 
   private final Consumer<Message> deliverToSelf;
   private final BitSet ignoredNodes = new BitSet();
-  private LeaderTargets targets = new LeaderTargets(0, 0, 0);
+  private LeaderTargets targets = new LeaderTargets(0, 0, 0, 0);
   private boolean isOpen = true;
   private boolean isAdvanceRequested;
   private boolean isAdvanceScheduled;
@@ -80,6 +80,10 @@ public final class EpochContext {
       }
     }
     return false;
+  }
+
+  public boolean isContinued(long window) {
+    return schedule.getTerms().isContinued(window);
   }
 
   public LeaderTargets getTargets() {

@@ -6,18 +6,26 @@ import java.util.stream.LongStream;
 
 /**
  * The leaders that should get this node's inputs: those of the windows from {@code currentWindow}
- * to {@code lastWindow}. Near the end of a window they include the next leader, so that a leader
+ * to {@code lastWindow}. Near the end of a term they include the next leader, so that a leader
  * change delays nothing.
  *
+ * @param lastTermWindow the first window of the term that holds {@code lastWindow}
  * @param lagWindowCount the whole windows that fit in this node's round trip. If positive, an input
  *     arrives that many windows later, or up to two more, so those leaders get it too
  */
-public record LeaderTargets(long currentWindow, long lastWindow, int lagWindowCount) {
+public record LeaderTargets(
+    long currentWindow, long lastWindow, long lastTermWindow, int lagWindowCount) {
+  /** Returns whether {@link #streamLeadersAfter} has a leader. */
+  public boolean hasLeaderAfter(long sentWindow) {
+    return lastTermWindow > sentWindow;
+  }
+
   /**
    * Returns the leaders that lack an input which was sent with a last window of {@code sentWindow}.
    */
   public IntStream streamLeadersAfter(long sentWindow, Schedule schedule) {
     return LongStream.rangeClosed(Math.max(currentWindow, sentWindow + 1), lastWindow)
+        .filter(window -> schedule.getTerms().getTermWindow(window) > sentWindow)
         .flatMap(
             window ->
                 LongStream.concat(
@@ -36,6 +44,6 @@ public record LeaderTargets(long currentWindow, long lastWindow, int lagWindowCo
   }
 
   public LeaderTargets withLastWindow(long window) {
-    return new LeaderTargets(currentWindow, window, lagWindowCount);
+    return new LeaderTargets(currentWindow, window, lastTermWindow, lagWindowCount);
   }
 }

@@ -31,11 +31,17 @@ public final class Tuning {
    */
   public static final int HEARTBEAT_WINDOW_COUNT = 4;
 
-  /** A leader stops after this much work. With one timeout, it is what a faulty window costs. */
-  public static final long WINDOW_WORK_MS = 1_500;
+  /**
+   * A leader stops after this much work without a commit, or in all if a node objects. With one
+   * timeout, it is what a faulty term costs.
+   */
+  public static final long TERM_WORK_MS = 1_500;
 
   /** For this long before a window's end, inputs go to the next leader too: a hop each way. */
   public static final long HANDOFF_MS = 250;
+
+  /** A node objects to a term if its input has waited this long, which includes one resend. */
+  public static final long OBJECTION_DELAY_MS = TERM_WORK_MS - HANDOFF_MS;
 
   /** The longest time in which a leader has neither a block notarized nor sent a heartbeat. */
   public static final long HEARTBEAT_INTERVAL_MS = 200;

@@ -1,6 +1,7 @@
 package coop.cirrane.consensus.mempool;
 
 import com.google.common.base.Suppliers;
+import coop.cirrane.consensus.host.LeaderTargets;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.mempool.MemberQueue.Pending;
@@ -199,17 +200,18 @@ final class ProposalOutbox {
   /** Sends each proposal in flight that the tip lacks to the target leaders that lack it. */
   void sendDueProposals() {
     long nowMs = replica.getNowMs();
-    long lastWindow = router.get().getTargets().lastWindow();
+    LeaderTargets targets = router.get().getTargets();
     Supplier<LedgerState> tip = Suppliers.memoize(router.get()::getTipState);
     Map<Long, List<SignedProposal>> dueBySentWindow = new TreeMap<>();
     int nodeCount = replica.getFinalizedState().epoch().snapshot().nodeCount();
     for (Pending pending :
         InFlightProposals.selectProposals(queuesByMember.values(), nodeCount, nowMs)) {
-      if (pending.sentWindow < lastWindow && !tip.get().containsProposal(pending.proposal)) {
+      if (targets.hasLeaderAfter(pending.sentWindow)
+          && !tip.get().containsProposal(pending.proposal)) {
         dueBySentWindow
             .computeIfAbsent(pending.sentWindow, _ -> new ArrayList<>())
             .add(pending.proposal);
-        pending.sentWindow = lastWindow;
+        pending.sentWindow = targets.lastWindow();
         pending.sentMs = nowMs;
         lastSendMs = nowMs;
       }

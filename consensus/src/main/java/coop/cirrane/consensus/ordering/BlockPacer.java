@@ -5,7 +5,6 @@ import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.block.Block;
-import coop.cirrane.core.vote.Views;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -37,7 +36,7 @@ final class BlockPacer {
   /** Whether something other than this node's speed has delayed the next block. */
   private boolean hasWaited;
 
-  /** By how much this node's last blocks in this window were late, less what others made up. */
+  /** By how much this node's last blocks in this term were late, less what others made up. */
   private long lagMs;
 
   BlockPacer(EpochContext context, CertificateStore certificates) {
@@ -96,14 +95,14 @@ final class BlockPacer {
    * Takes the start of a block, and returns whether this node has been much slower than the leaders
    * before it for several blocks. One late block counts no more than an interval.
    */
-  boolean updateLag(long view, long usualGapMs) {
+  boolean updateLag(long usualGapMs) {
     long intervalMs = getBlockIntervalMs();
     long toleratedMs =
         Math.max(
             Math.max(usualGapMs, Tuning.PROMPT_NOTARIZATION_MS / 2) * 3 / 2,
             getSpacingMs(0) * 5 / 4);
     lagMs =
-        hasWaited || Views.isWindowStart(view)
+        hasWaited
             ? 0
             : Math.max(
                 0, lagMs + Math.min(intervalMs, context.getNowMs() - lastBuiltMs - toleratedMs));
@@ -111,7 +110,8 @@ final class BlockPacer {
   }
 
   /** Continues at the pace of the earlier leaders, until this node has measured its own. */
-  void startWindow(long usualGapMs) {
+  void startTerm(long usualGapMs) {
+    hasWaited = true;
     builtMsByView.clear();
     long extraMs = Math.min(usualGapMs - getBlockIntervalMs(), MAX_EXTRA_MS);
     meanNotarizationMs = Tuning.PROMPT_NOTARIZATION_MS + 2.0 * extraMs;

@@ -62,8 +62,7 @@ public final class BlockReceiver {
     }
     if (!VotingRules.isSignedByLeader(
         signed, context.epoch, context.schedule, context.replica.scheme())) {
-      context.ignoreNode(
-          senderIndex, "the block at view " + header.view() + " is not signed by its leader");
+      onUnexpectedBlock(senderIndex, signed);
       return;
     }
     if (window <= certificates.getCurrentWindow() + 1) {
@@ -71,6 +70,21 @@ public final class BlockReceiver {
     }
     if (isAdmissible(signed.block())) {
       relay.onNewBlock(senderIndex, proposal, fetcher.isRequested(signed.block().hash()));
+      addBlock(senderIndex, signed);
+    }
+  }
+
+  /**
+   * Honest nodes can expect different leaders while one lacks a finalization, so only an invalid
+   * signature is the sender's fault.
+   */
+  private void onUnexpectedBlock(int senderIndex, SignedBlock signed) {
+    Block block = signed.block();
+    if (block.header().epoch() != context.getEpochNumber()
+        || !signed.toClaim().verify(context.replica.scheme(), context.epoch)) {
+      context.ignoreNode(
+          senderIndex, "the block at view " + block.view() + " is not signed by its leader");
+    } else if (fetcher.isRequested(block.hash()) && budget.hasSpace(block)) {
       addBlock(senderIndex, signed);
     }
   }

@@ -10,7 +10,6 @@ import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.consensus.sync.BlockFetcher;
 import coop.cirrane.consensus.sync.CertificateFetcher;
-import coop.cirrane.ledger.LedgerState;
 
 /** Does what a timer triggers: nullify votes, resends and requests for what is missing. */
 public final class ProgressMonitor {
@@ -52,6 +51,13 @@ public final class ProgressMonitor {
         .ifPresent(due -> voter.nullify(due.view(), due.reason()));
   }
 
+  /** A commit gives the leader more time, unless it has left something undone. */
+  public void onCommitted() {
+    if (!escalatedInput.isPresent() && !consents.hasRequiredWeight() && !hasOverdueExpiry()) {
+      pacemaker.renewTerm();
+    }
+  }
+
   public void tick() {
     long timeoutMs = pacemaker.getTimeoutMs();
     escalatedInput.updateInput();
@@ -90,9 +96,14 @@ public final class ProgressMonitor {
   }
 
   /** An expiry counts only when every honest leader's clock has passed the deadline. */
+  private boolean hasOverdueExpiry() {
+    return context
+        .replica
+        .getFinalizedState()
+        .hasDueExpiry(context.replica.host().getWallTimeMs() - Tuning.MAX_CLOCK_SKEW_MS);
+  }
+
   private boolean isWaiting() {
-    LedgerState finalized = context.replica.getFinalizedState();
-    long expiryTimeMs = context.replica.host().getWallTimeMs() - Tuning.MAX_CLOCK_SKEW_MS;
     return tree.hasBlockAt(certificates.getCurrentView())
         || fetcher.isProposalMissing()
         || certificates.getNotarizedView() > certificates.getFinalizedView()
@@ -101,6 +112,6 @@ public final class ProgressMonitor {
         || consents.hasRequiredWeight()
         || (certificates.getFinalizedView() == certificates.getCommittedView()
             && !context.epoch.isVersion1()
-            && (finalized.hasQueuedWork() || finalized.hasDueExpiry(expiryTimeMs)));
+            && (context.replica.getFinalizedState().hasQueuedWork() || hasOverdueExpiry()));
   }
 }

@@ -9,6 +9,7 @@ import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.mempool.Mempool;
 import coop.cirrane.consensus.pacing.BlockClock;
 import coop.cirrane.consensus.pacing.Pacemaker;
+import coop.cirrane.consensus.protocol.Terms;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.consensus.safety.PendingBlock;
@@ -50,6 +51,10 @@ public final class Proposer {
 
   private @Nullable PendingBlock lastProposal;
   private long lastAbandonedWindow = -1;
+
+  /** The first window of the last term in which this node has built its last block. */
+  private long endedTermWindow = -1;
+
   private boolean isSigning;
 
   private long wakeUpMs = Long.MAX_VALUE;
@@ -108,7 +113,7 @@ public final class Proposer {
   }
 
   private void proposeInWindow(long window) {
-    if (context.isLeader(window) && !voter.hasNullifiedCurrentView()) {
+    if (context.isLeader(window) && !voter.hasNullifiedCurrentView() && pacemaker.isLeaderKnown()) {
       leadWindow(window);
     }
     // The next leader sends its inputs ahead while the last block awaits notarization.
@@ -146,26 +151,30 @@ public final class Proposer {
 
   private void leadWindow(long window) {
     long currentView = certificates.getCurrentView();
+    long termWindow = pacemaker.getTermWindow();
     PendingBlock previous =
-        lastProposal != null && Views.getWindow(lastProposal.view()) == window
+        lastProposal != null
+                && lastProposal.view() >= Views.getFirstView(window) - (termWindow < window ? 1 : 0)
             ? lastProposal
             : null;
     if (previous == null) {
-      pacer.startWindow(pacemaker.getPace().getUsualGapMs());
+      pacer.startTerm(pacemaker.getPace().getUsualGapMs());
     }
     pacer.measureNotarizations();
     long view = previous == null ? currentView : previous.view() + 1;
     if (previous == null && (window <= lastAbandonedWindow || !Views.isWindowStart(view))) {
       voter.nullify(currentView, "this node may have led the window before");
-    } else if (view < currentView || view > Views.getLastView(window) || voter.hasNullified(view)) {
+    } else if (view < currentView || !isOwnView(view, window) || voter.hasNullified(view)) {
       return;
-    } else if (pacemaker.isLeaderTimeOver(
-        -Tuning.PROMPT_NOTARIZATION_MS / 2, pacer.getNotarizationWaitMs())) {
+    } else if (endedTermWindow == termWindow
+        || pacemaker.isLeaderTimeOver(
+            -Tuning.PROMPT_NOTARIZATION_MS / 2, pacer.getNotarizationWaitMs())) {
       // No last block came, with which the vote would have traveled.
+      endedTermWindow = termWindow;
       voter.nullify(view, Pacemaker.HANDOVER_REASON);
     } else if (previous != null) {
       extendBlock(previous.view(), previous.hash(), view, view - currentView);
-    } else {
+    } else if (!isRenewalPending(window)) {
       // Only a notarized parent is certain to keep the window. See journal/leader-handoff.md.
       long parentView = certificates.getNotarizedView();
       extendBlock(
@@ -174,6 +183,21 @@ public final class Proposer {
           view,
           0);
     }
+  }
+
+  /** A continued term needs no notarization at the end of a window, so its pipeline stays full. */
+  private boolean isOwnView(long view, long window) {
+    long viewWindow = Views.getWindow(view);
+    return viewWindow == window || (viewWindow == window + 1 && context.isContinued(viewWindow));
+  }
+
+  /** Returns whether a finalization that gives {@code window} to the predecessor is likely. */
+  private boolean isRenewalPending(long window) {
+    long notarizedView = certificates.getNotarizedView();
+    return Terms.isRenewalView(notarizedView)
+        && Views.getWindow(notarizedView) == window - 1
+        && !context.isContinued(window)
+        && pacemaker.getIdleMs() < pacemaker.getTimeoutMs() / 2;
   }
 
   private void extendBlock(long parentView, Digest parentHash, long view, long unnotarizedCount) {
@@ -237,12 +261,15 @@ public final class Proposer {
     }
     boolean allowsInputs = allowsInputs(parent);
     BlockDraft draft = pipeline.startBlock(state, view, timestampMs, allowsInputs);
-    boolean isTooSlow = pacer.updateLag(view, pacemaker.getPace().getUsualGapMs());
+    boolean isTooSlow = pacer.updateLag(pacemaker.getPace().getUsualGapMs());
+    long spacingMs = pacer.estimateSpacingMs(unnotarizedCount);
     boolean isTimeOver =
         isTooSlow
-            || pacemaker.isLeaderTimeOver(
-                pacer.estimateSpacingMs(unnotarizedCount), pacer.getNotarizationWaitMs());
-    boolean isLastBlock = isTimeOver || Views.isWindowStart(view + 1);
+            || pacemaker.isLeaderTimeOver(spacingMs, pacer.getNotarizationWaitMs())
+            || pacemaker.isLastViewBeforeRenewal(view, spacingMs);
+    boolean isLastBlock =
+        isTimeOver
+            || (Views.isWindowStart(view + 1) && Terms.isCycleStart(Views.getWindow(view + 1)));
     boolean hasContent = allowsInputs && draft.takeInputs(isLastBlock, isBatchDue(nowMs));
     if (!hasContent && !isRequired) {
       pacer.onWait();
@@ -255,7 +282,8 @@ public final class Proposer {
       pacer.onBlockBuilt(executed.block(), nowMs);
       sign(executed.block(), executed);
       // The nullification forms while the block is being notarized.
-      if (isTimeOver && !Views.isWindowStart(view + 1)) {
+      if (isTimeOver) {
+        endedTermWindow = pacemaker.getTermWindow();
         voter.nullify(
             view + 1, isTooSlow ? "this node cannot keep the pace" : Pacemaker.HANDOVER_REASON);
       }
@@ -342,12 +370,12 @@ public final class Proposer {
       long window = Views.getWindow(header.view());
       LeaderTargets targets = context.getTargets();
       // The next leader needs the last block as soon as possible.
+      long nextWindow = window + (context.isContinued(window + 1) ? 2 : 1);
       boolean isHandoff =
-          window == targets.currentWindow()
-              && targets.lastWindow() > window
-              && !context.isLeader(window + 1);
+          (targets.lastWindow() >= nextWindow || endedTermWindow == pacemaker.getTermWindow())
+              && !context.isLeader(nextWindow);
       pipeline.sendBlock(
-          pending.signed, justification, isHandoff ? context.schedule.getLeader(window + 1) : -1);
+          pending.signed, justification, isHandoff ? context.schedule.getLeader(nextWindow) : -1);
       context.replica.listener().onBlockReceived(header);
       tree.add(pending);
       if (!header.isTail()) {

@@ -130,7 +130,11 @@ public final class Voter {
       return;
     }
     certificates.findHighestNotarization().ifPresent(this::finalizeIfAllowed);
+    int leaderIndex = context.schedule.getLeader(certificates.getCurrentWindow());
     for (PendingBlock pending : tree.getCandidates()) {
+      if (pending.header().leaderIndex() != leaderIndex) {
+        continue; // It was fetched, or arrived before a finalization continued the term.
+      }
       arrivalTimesMs.putIfAbsent(pending.view(), context.replica.host().getWallTimeMs());
       if (pending.isInvalid()) {
         nullify(certificates.getCurrentView(), "a block of its leader is invalid");

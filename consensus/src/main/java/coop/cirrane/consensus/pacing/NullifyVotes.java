@@ -11,13 +11,13 @@ final class NullifyVotes {
   static final long NO_VIEW = Long.MAX_VALUE;
 
   private final EpochContext context;
-  private final int leaderIndex;
+  private final long window;
   private final Map<Integer, Long> lowestViewsBySender = new HashMap<>();
   private final NavigableMap<Long, Long> weightsByView = new TreeMap<>();
 
   NullifyVotes(EpochContext context, long window) {
     this.context = context;
-    leaderIndex = context.schedule.getLeader(window);
+    this.window = window;
   }
 
   void addVote(int senderIndex, long view) {
@@ -32,7 +32,7 @@ final class NullifyVotes {
 
   /** Returns the first view that the leader has given up, or {@link #NO_VIEW}. */
   long getLeaderView() {
-    return lowestViewsBySender.getOrDefault(leaderIndex, NO_VIEW);
+    return lowestViewsBySender.getOrDefault(context.schedule.getLeader(window), NO_VIEW);
   }
 
   /** Returns the first view that the vote of an honest node covers, or {@link #NO_VIEW}. */

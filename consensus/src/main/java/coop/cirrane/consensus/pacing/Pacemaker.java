@@ -4,6 +4,7 @@ import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.LeaderTargets;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.protocol.Terms;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.consensus.safety.PendingBlock;
@@ -13,8 +14,8 @@ import coop.cirrane.core.vote.Views;
 import java.util.Optional;
 
 /**
- * Decides when a window ends. Its leader is replaced for silence or for time, never for a backlog
- * or for what its blocks hold. See journal/window-clock.md.
+ * Decides when a term ends. Its leader is replaced for silence or for time. Each commit renews that
+ * time until a node objects. See journal/window-clock.md and journal/leader-terms.md.
  */
 public final class Pacemaker {
   public static final String HANDOVER_REASON = "its leader ended the window";
@@ -30,6 +31,9 @@ public final class Pacemaker {
 
     /** A cluster in which every node is slow would have no leader if all could be skipped. */
     boolean isMandatory;
+
+    /** Whether it continues a term that has ended, so that it only awaits its nullification. */
+    boolean isVoid;
 
     boolean hasNotarization;
     boolean hasTimedOut;
@@ -49,10 +53,11 @@ public final class Pacemaker {
   private final ViewTimeout timeout;
   private final WindowHistory history;
   private final LeaderPresence presence;
-  private final WindowClock clock;
+  private final TermClock clock;
   private final ProgressPace pace;
   private Window window;
   private NullifyVotes nextVotes;
+  private long termWindow = -1;
   private long view = Views.BASE_VIEW;
   private long notarizedView = Views.BASE_VIEW;
   private long notarizedMs = ReplicaContext.NEVER_MS;
@@ -73,7 +78,7 @@ public final class Pacemaker {
     this.tree = tree;
     this.timeout = timeout;
     presence = new LeaderPresence(context, timeout);
-    clock = new WindowClock(context);
+    clock = new TermClock(context);
     pace = new ProgressPace(context, certificates, tree, timeout);
     window = new Window(-1, context.getNowMs(), new NullifyVotes(context, 0));
     nextVotes = new NullifyVotes(context, 0);
@@ -90,7 +95,7 @@ public final class Pacemaker {
 
   /** Returns whether this view has taken longer than a whole window should. */
   public boolean isViewOverdue() {
-    return getWaitMs() >= Tuning.WINDOW_WORK_MS;
+    return getWaitMs() >= Tuning.TERM_WORK_MS;
   }
 
   /** Returns how long this node has been waiting for a block or a certificate in this view. */
@@ -118,13 +123,61 @@ public final class Pacemaker {
         < Tuning.HEARTBEAT_INTERVAL_MS;
   }
 
+  /** Returns whether the current term has a notarized block. */
   public boolean hasNotarization() {
-    return window.hasNotarization;
+    return window.hasNotarization || window.number > termWindow;
+  }
+
+  /** Returns the first window of the current term. */
+  public long getTermWindow() {
+    return termWindow;
+  }
+
+  public long getTermWorkMs() {
+    return clock.getTermWorkMs();
+  }
+
+  public long getRoundTripMs() {
+    return timeout.getRoundTripMs();
+  }
+
+  /**
+   * Returns false if this node has learned of the window from a notarization, and has seen no block
+   * of its leader. It may then have missed the finalizations that continued another term.
+   */
+  public boolean isLeaderKnown() {
+    if (Views.getWindow(certificates.getNotarizedView()) < window.number
+        || Views.getWindow(certificates.getCommittedView()) >= termWindow) {
+      return true;
+    }
+    int leaderIndex = context.schedule.getLeader(window.number);
+    return tree.getBlocksFrom(Views.getFirstView(termWindow)).stream()
+        .anyMatch(block -> block.header().leaderIndex() == leaderIndex);
+  }
+
+  /** Returns whether the leader has ended its term, or this node has given up on it. */
+  public boolean isTermEnding() {
+    return window.isVoid
+        || window.hasTimedOut
+        || window.votes.getLeaderView() != NullifyVotes.NO_VIEW;
+  }
+
+  /** Takes a commit. A window that a restarted node waits for must end in time regardless. */
+  public void renewTerm() {
+    if (windowToEnd < window.number) {
+      clock.renew();
+    }
+  }
+
+  /** Takes an objection, after which no commit renews the term. */
+  public void contestTerm() {
+    clock.contest(timeout.getLeaderLimitMs());
+    context.requestAdvance();
   }
 
   /** Returns the work time after which this node nullifies a window of another leader. */
   public long getWindowLimitMs() {
-    return Tuning.WINDOW_WORK_MS + timeout.getAllowanceMs();
+    return Tuning.TERM_WORK_MS + timeout.getAllowanceMs();
   }
 
   /**
@@ -140,24 +193,44 @@ public final class Pacemaker {
             && context.getNowMs() - window.startMs >= Tuning.MIN_WINDOW_MS);
   }
 
+  /**
+   * Returns whether the block at {@code view} should be a term's last, because the term would
+   * otherwise end after its renewal. That would cost a second round of nullify votes.
+   */
+  public boolean isLastViewBeforeRenewal(long view, long spacingMs) {
+    return clock.isContested()
+        && !Terms.isRenewalView(view)
+        && Terms.isRenewalView(view + 1)
+        && isLeaderTimeOver((Terms.RENEWAL_VIEW_COUNT + 1) * spacingMs, 0);
+  }
+
   /** Requires that {@link #updateView} has followed the current view. */
   public LeaderTargets computeTargets() {
-    long endView = Math.min(Views.getFirstView(window.number + 1), window.votes.getLeaderView());
-    long handoffView = Views.getFirstView(window.number + 1) - Tuning.HANDOFF_VIEW_COUNT;
-    boolean isComplete = view >= endView || isExecuted(endView - 1);
+    long cycleEndView =
+        Terms.isCycleStart(window.number + 1)
+            ? Views.getFirstView(window.number + 1)
+            : NullifyVotes.NO_VIEW;
+    long endView = Math.min(cycleEndView, window.votes.getLeaderView());
+    long handoffView = cycleEndView - Tuning.HANDOFF_VIEW_COUNT;
+    boolean isComplete = window.isVoid || view >= endView || isExecuted(endView - 1);
     boolean isNearEnd =
         isComplete
-            || window.hasTimedOut
-            || window.votes.getLeaderView() != NullifyVotes.NO_VIEW
+            || isTermEnding()
             || view >= handoffView
             || tree.hasBlockAt(handoffView)
             || clock.getWorkMs() >= timeout.getLeaderLimitMs() - Tuning.HANDOFF_MS;
     long lastWindow = window.number + (isNearEnd ? 1 : 0);
     while (lastWindow < window.number + Tuning.UPCOMING_WINDOW_COUNT
-        && (presence.isDeclined(lastWindow) || presence.isAbsent(lastWindow))) {
+        && ((lastWindow > window.number && context.isContinued(lastWindow))
+            || presence.isDeclined(lastWindow)
+            || presence.isAbsent(lastWindow))) {
       lastWindow++;
     }
-    return new LeaderTargets(window.number + (isComplete ? 1 : 0), lastWindow, countLagWindows());
+    return new LeaderTargets(
+        window.number + (isComplete && !context.isContinued(window.number + 1) ? 1 : 0),
+        lastWindow,
+        context.schedule.getTerms().getTermWindow(lastWindow),
+        countLagWindows());
   }
 
   /**
@@ -202,6 +275,9 @@ public final class Pacemaker {
     if (number != window.number) {
       return isFirst;
     }
+    if (window.isVoid) {
+      return false; // The end of its term has been counted.
+    }
     // The leader's own vote can take longer to this node than the certificate.
     window.hasLeaderNullified =
         window.votes.getLeaderView() <= nullification.view()
@@ -209,7 +285,8 @@ public final class Pacemaker {
     boolean isHandover =
         window.hasLeaderNullified
             && !window.hasTimedOut
-            && clock.getWorkMs() >= Tuning.WINDOW_WORK_MS - Tuning.HANDOFF_MS;
+            && (clock.isContested()
+                || clock.getWorkMs() >= Tuning.TERM_WORK_MS - Tuning.HANDOFF_MS);
     if (isFirst && isHandover) {
       context.replica.listener().onHandover();
     }
@@ -225,6 +302,7 @@ public final class Pacemaker {
   public boolean updateView() {
     long newView = certificates.getCurrentView();
     if (newView == view) {
+      followTerm();
       return false;
     }
     window.longestWaitMs = Math.max(window.longestWaitMs, getWaitMs());
@@ -257,7 +335,20 @@ public final class Pacemaker {
     }
     view = newView;
     waitStartMs = context.getNowMs();
+    followTerm();
     return isNewWindow;
+  }
+
+  /** A late finalization or a commit can show that the current window is of another term. */
+  private void followTerm() {
+    long newTermWindow = context.schedule.getTerms().getTermWindow(window.number);
+    if (newTermWindow != termWindow) {
+      termWindow = newTermWindow;
+      clock.reset();
+      pace.onTermStarted();
+    }
+    window.isVoid =
+        termWindow < window.number && Views.getWindow(notarizedView + 1) < window.number;
   }
 
   /**
@@ -265,7 +356,7 @@ public final class Pacemaker {
    * nullified it after half of the least timeout. A skipped window takes less.
    */
   private void rateWindow() {
-    if (window.number < 0) {
+    if (window.number < 0 || window.isVoid) {
       return;
     }
     int leaderIndex = context.schedule.getLeader(window.number);
@@ -291,7 +382,6 @@ public final class Pacemaker {
             context.getNowMs(),
             number == window.number + 1 ? nextVotes : new NullifyVotes(context, number));
     nextVotes = new NullifyVotes(context, number + 1);
-    clock.reset();
     presence.onWindowStarted(number);
     window.isMandatory =
         number - Math.ceilDiv(notarizedView + 1, Views.WINDOW_LENGTH)
@@ -335,7 +425,10 @@ public final class Pacemaker {
     if (view != certificates.getCurrentView()) {
       return Optional.empty(); // The timers are those of an earlier view until updateView runs.
     }
-    if (!window.isMandatory && presence.isDeclined(window.number)) {
+    if (window.isVoid) {
+      return Optional.of(new DueNullify(view, HANDOVER_REASON));
+    }
+    if (!window.isMandatory && presence.isDeclined(window.number) && isLeaderKnown()) {
       return Optional.of(new DueNullify(view, "its leader declined or disconnected"));
     }
     boolean isSilent = pace.isLeaderStalled() || isInputIgnored || isSilent();

@@ -32,7 +32,7 @@ public final class ProgressPace {
     this.timeout = timeout;
   }
 
-  /** Returns the mean time between view changes before the current window. */
+  /** Returns the mean time between view changes before the current term. */
   public long getUsualGapMs() {
     return usualGapMs;
   }
@@ -92,13 +92,14 @@ public final class ProgressPace {
     return Views.getWindow(stalledView) == Views.getWindow(view);
   }
 
+  void onTermStarted() {
+    usualGapMs = Math.round(meanGapMs);
+  }
+
   void followView() {
     long nowMs = context.getNowMs();
     long gapMs = Math.min(nowMs - viewStartMs, context.replica.config().viewTimeoutMs());
     meanGapMs += (gapMs - meanGapMs) / Tuning.AVERAGED_STEP_COUNT;
-    if (certificates.getCurrentWindow() != Views.getWindow(view)) {
-      usualGapMs = Math.round(meanGapMs);
-    }
     view = certificates.getCurrentView();
     viewStartMs = nowMs;
   }

@@ -37,7 +37,7 @@ public final class ViewTimeout {
   }
 
   /**
-   * Returns the time that a window may take beyond {@link Tuning#WINDOW_WORK_MS}. It follows one
+   * Returns the time that a window may take beyond {@link Tuning#TERM_WORK_MS}. It follows one
    * failure behind the timeout, because consecutive faulty leaders each take all of it.
    */
   long getAllowanceMs() {
@@ -46,7 +46,7 @@ public final class ViewTimeout {
 
   /** Returns the time after which a leader stops. It gets half of what the allowance has grown. */
   long getLeaderLimitMs() {
-    return Tuning.WINDOW_WORK_MS + (getAllowanceMs() - minTimeoutMs) / 2;
+    return Tuning.TERM_WORK_MS + (getAllowanceMs() - minTimeoutMs) / 2;
   }
 
   /** Returns whether a view has taken long since the last prompt window. */
@@ -66,7 +66,7 @@ public final class ViewTimeout {
   void setRoundTripMs(long roundTripMs) {
     this.roundTripMs = roundTripMs;
     if (isClusterSlow) {
-      raiseScale(2 * (2 * roundTripMs - Tuning.WINDOW_WORK_MS));
+      raiseScale(2 * (2 * roundTripMs - Tuning.TERM_WORK_MS));
     }
   }
 

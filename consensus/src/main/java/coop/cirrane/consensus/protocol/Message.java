@@ -35,7 +35,7 @@ public sealed interface Message extends Encodable {
   }
 
   static Message read(ByteReader reader) {
-    int tag = reader.readTag(25);
+    int tag = reader.readTag(26);
     long epoch = reader.readLong();
     return switch (tag) {
       case 0 ->
@@ -81,6 +81,7 @@ public sealed interface Message extends Encodable {
               epoch, reader.readLong(), Digest.read(reader), readCertificates(reader));
 
       case 20 -> new Decline(epoch, reader.readLong());
+      case 25 -> new Objection(epoch, reader.readLong());
       case 21 -> new ClockQuery(epoch, reader.readLong());
       case 22 -> new ClockReply(epoch, reader.readLong(), reader.readLong(), reader.readInt());
       case 23 ->
@@ -239,6 +240,14 @@ public sealed interface Message extends Encodable {
     @Override
     public void write(ByteWriter writer) {
       writer.writeByte(20).writeLong(epoch).writeLong(window);
+    }
+  }
+
+  /** The leader of {@code window} has omitted an input, so its term must end. */
+  record Objection(long epoch, long window) implements Message {
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(25).writeLong(epoch).writeLong(window);
     }
   }
 

@@ -20,7 +20,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * The leaders and vote collectors of an epoch, which every node derives from the snapshot alone.
+ * The leaders and vote collectors of an epoch. Every node draws them from the snapshot alone, and
+ * its {@link Terms} assign the leaders to windows.
  */
 public final class Schedule {
   private static final int MAX_ZONE_COUNT = 8;
@@ -51,8 +52,9 @@ public final class Schedule {
   private final WeightedSampler weightSampler;
   private final List<Zone> zones = new ArrayList<>();
   private final int[] zoneIndexes;
-  private final long[] cachedWindows = new long[LEADER_CACHE_SIZE];
+  private final long[] cachedDraws = new long[LEADER_CACHE_SIZE];
   private final int[] cachedLeaders = new int[LEADER_CACHE_SIZE];
+  private final Terms terms = new Terms(this::drawLeader);
 
   public Schedule(Epoch epoch) {
     snapshot = epoch.snapshot();
@@ -101,14 +103,22 @@ public final class Schedule {
               new WeightedSampler(
                   members, index -> Math.min(snapshot.getWeight(index), roleWeightCap))));
     }
-    Arrays.fill(cachedWindows, Long.MIN_VALUE);
+    Arrays.fill(cachedDraws, Long.MIN_VALUE);
   }
 
   public int getLeader(long window) {
-    int slot = Math.floorMod(window, LEADER_CACHE_SIZE);
-    if (cachedWindows[slot] != window) {
-      cachedWindows[slot] = window;
-      cachedLeaders[slot] = weightSampler.sample(draw(VoteKind.PROPOSE, window, 0));
+    return terms.getLeader(window);
+  }
+
+  public Terms getTerms() {
+    return terms;
+  }
+
+  private int drawLeader(long drawNumber) {
+    int slot = Math.floorMod(drawNumber, LEADER_CACHE_SIZE);
+    if (cachedDraws[slot] != drawNumber) {
+      cachedDraws[slot] = drawNumber;
+      cachedLeaders[slot] = weightSampler.sample(draw(VoteKind.PROPOSE, drawNumber, 0));
     }
     return cachedLeaders[slot];
   }
@@ -123,7 +133,6 @@ public final class Schedule {
   /** Returns the first {@code countPerZone} collectors of each zone, and all of a tiny zone. */
   public IntStream streamCollectors(Statement statement, int countPerZone) {
     int leader = getLeader(statement.window());
-    int nextLeader = getLeader(statement.window() + 1);
     return IntStream.range(0, zones.size())
         .flatMap(
             zoneIndex -> {
@@ -140,11 +149,7 @@ public final class Schedule {
                                       statement.kind(),
                                       statement.view(),
                                       zoneIndex * MAX_DRAW_COUNT + draw)))
-                  .filter(
-                      nodeIndex ->
-                          nodeIndex != leader
-                              && (nodeIndex != nextLeader
-                                  || zone.nodesByWeight().length <= 2 * COLLECTORS_PER_ZONE))
+                  .filter(nodeIndex -> nodeIndex != leader)
                   .distinct()
                   .limit(countPerZone);
             });

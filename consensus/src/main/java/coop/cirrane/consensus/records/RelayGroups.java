@@ -89,9 +89,7 @@ public final class RelayGroups {
     for (int index = 0; index < relays.length; index++) {
       for (int draw = 0; draw < Schedule.MAX_DRAW_COUNT && relays[index] < 0; draw++) {
         int nodeIndex = zone.roleSampler().sample(random.nextLong());
-        if (groupIndexes[nodeIndex] >= 0
-            && nodeIndex != context.schedule.getLeader(window)
-            && !Ints.contains(relays, nodeIndex)) {
+        if (groupIndexes[nodeIndex] >= 0 && !Ints.contains(relays, nodeIndex)) {
           relays[index] = nodeIndex;
         }
       }

@@ -1,6 +1,7 @@
 package coop.cirrane.consensus.safety;
 
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Terms;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.vote.Certificate;
@@ -168,11 +169,18 @@ public final class CertificateStore {
 
   /**
    * Returns the certificates that travel with a block: those for the parent of a window's first,
-   * and otherwise the highest notarization, which a zone's collectors may have withheld.
+   * and otherwise the highest notarization, which a zone's collectors may have withheld. A first
+   * block also gets the finalization that has continued its leader's term.
    */
   public List<Certificate> getJustification(BlockHeader header) {
     return Views.isWindowStart(header.view())
-        ? getJustification(header.parentView())
+        ? Stream.concat(
+                Stream.ofNullable(finalizations.lastEntry())
+                    .filter(entry -> Terms.isRenewalView(entry.getKey()))
+                    .map(Map.Entry::getValue),
+                getJustification(header.parentView()).stream())
+            .distinct()
+            .toList()
         : findHighestNotarization().stream().toList();
   }
 

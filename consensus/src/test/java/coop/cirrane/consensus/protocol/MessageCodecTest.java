@@ -164,6 +164,7 @@ class MessageCodecTest {
         new Message.InputEscalation(epoch, Inputs.ofRecord(record)),
         new Message.Consent(epoch, signature),
         new Message.Decline(epoch, number),
+        new Message.Objection(epoch, number),
         new Message.ClockQuery(epoch, number),
         new Message.ClockReply(epoch, number, values.nextCounter(), 50),
         new Status(epoch, number, certificates, Optional.of(statement).filter(_ -> isPresent)),

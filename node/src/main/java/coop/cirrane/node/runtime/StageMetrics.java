@@ -11,7 +11,6 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.json.Json;
-import coop.cirrane.core.vote.Views;
 import coop.cirrane.ledger.ExecutedBlock;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -48,6 +47,7 @@ public final class StageMetrics implements ReplicaListener {
   private final SequencedMap<Digest, Long> receiveTimesNsByHash = new LinkedHashMap<>();
   private final SequencedMap<Digest, Long> acceptTimesNsById = new LinkedHashMap<>();
   private int selfIndex = -1;
+  private int lastLeaderIndex;
   private long lastTimestampMs = -1;
   private long nullifyVoteWindow = -1;
   private String nullifyReason = "";
@@ -110,11 +110,13 @@ public final class StageMetrics implements ReplicaListener {
   @Override
   public void onCommitted(ExecutedBlock block, Optional<Head> head) {
     long timestampMs = block.block().header().timestampMs();
+    int leaderIndex = block.block().header().leaderIndex();
     if (lastTimestampMs >= 0) {
-      (Views.isWindowStart(block.block().view()) ? handoffTimer : spacingTimer)
+      (leaderIndex != lastLeaderIndex ? handoffTimer : spacingTimer)
           .record(timestampMs - lastTimestampMs, TimeUnit.MILLISECONDS);
     }
     lastTimestampMs = timestampMs;
+    lastLeaderIndex = leaderIndex;
     Long receiveTimeNs = receiveTimesNsByView.get(block.block().view());
     receiveTimesNsByView.headMap(block.block().view(), true).clear();
     if (receiveTimeNs == null) {

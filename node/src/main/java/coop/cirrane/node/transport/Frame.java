@@ -13,7 +13,7 @@ import java.nio.ByteBuffer;
  */
 final class Frame {
   /** The peer protocol. Release 0.1.0 speaks only version 1, and release 0.2.0 only version 2. */
-  static final int VERSION = 4;
+  static final int VERSION = 5;
 
   static final int HEADER_BYTES = 6;
   static final int MAX_PAYLOAD_BYTES = Message.MAX_BYTE_COUNT;

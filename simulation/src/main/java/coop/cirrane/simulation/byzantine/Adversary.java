@@ -54,7 +54,10 @@ public record Adversary(NodeProcess process) {
   }
 
   public String getLeaderId(long window) {
-    return getEpoch().snapshot().getNode(new Schedule(getEpoch()).getLeader(window)).nodeId();
+    return getEpoch()
+        .snapshot()
+        .getNode(process.getReplica().getSchedule().getLeader(window))
+        .nodeId();
   }
 
   /**
@@ -62,7 +65,7 @@ public record Adversary(NodeProcess process) {
    * leads none of the next windows.
    */
   public long findOwnView(long fromView) {
-    Schedule schedule = new Schedule(getEpoch());
+    Schedule schedule = process.getReplica().getSchedule();
     long view = fromView;
     for (int count = 0;
         count < MAX_SEARCHED_WINDOW_COUNT

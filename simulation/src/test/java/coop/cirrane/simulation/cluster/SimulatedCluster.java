@@ -1,6 +1,7 @@
 package coop.cirrane.simulation.cluster;
 
 import coop.cirrane.consensus.ReplicaStatus;
+import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
@@ -183,10 +184,20 @@ public final class SimulatedCluster {
 
   /** Returns the status of the active node that has entered the newest view. */
   public ReplicaStatus getNewestStatus() {
-    return getActiveNodes().stream()
-        .map(SimulatedNode::getStatus)
-        .max(Comparator.comparing(status -> new EpochView(status.epoch(), status.view())))
-        .orElseThrow();
+    return getNewestNode().getStatus();
+  }
+
+  /** Returns the schedule of that node. It follows the terms until that node stops. */
+  public Schedule getSchedule() {
+    return getNewestNode().getProcess().getReplica().getSchedule();
+  }
+
+  private SimulatedNode getNewestNode() {
+    return Collections.max(
+        getActiveNodes(),
+        Comparator.comparing(
+            SimulatedNode::getStatus,
+            Comparator.comparing(status -> new EpochView(status.epoch(), status.view()))));
   }
 
   Map<String, Keys> getFaultyKeys() {

@@ -24,7 +24,7 @@ import java.util.function.Supplier;
 
 /**
  * While the network delivers in time and no honest node fails, faulty nodes delay a proposal, an
- * expiry or a proof only by a fixed time for each window that they lead. They cost no honest leader
+ * expiry or a proof only by a fixed time for each term that they lead. They cost no honest leader
  * its window. All times are measured here, none by the protocol.
  */
 public final class DelayInvariant {
@@ -227,13 +227,14 @@ public final class DelayInvariant {
     }
     excusedMs += current.epoch() == window.epoch() ? 0 : EPOCH_CHANGE_MS;
     Epoch epoch = invariants.getEpoch(current.epoch());
-    Schedule schedule = new Schedule(epoch);
+    Schedule schedule = cluster.getSchedule();
     for (long number = current.epoch() == window.epoch() ? window.number() + 1 : 0;
         number <= current.number();
         number++) {
       isLeaderFaulty =
           invariants.isFaulty(epoch.snapshot().getNode(schedule.getLeader(number)).nodeId());
-      excusedMs += isLeaderFaulty ? FAULTY_WINDOW_MS : 0;
+      excusedMs +=
+          isLeaderFaulty && !schedule.getTerms().isContinued(number) ? FAULTY_WINDOW_MS : 0;
     }
     window = current;
   }

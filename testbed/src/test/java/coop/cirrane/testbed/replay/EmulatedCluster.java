@@ -4,6 +4,7 @@ import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Schedule;
+import coop.cirrane.consensus.protocol.Terms;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.BodyPart;
@@ -158,7 +159,14 @@ final class EmulatedCluster {
     return schedule.getLeader(Views.getWindow(view));
   }
 
+  private boolean isContinued(long view) {
+    return schedule.getTerms().isContinued(Views.getWindow(view));
+  }
+
   private boolean isUsable(long view) {
+    if (isContinued(view)) {
+      return false;
+    }
     boolean isReal = getLeader(view) == network.realIndex;
     if (!mayLead || pool.hasFences()) {
       return !isReal;
@@ -178,6 +186,11 @@ final class EmulatedCluster {
     windowStartMs = System.currentTimeMillis();
     nullifiedView = Long.MAX_VALUE;
     hasFenceInWindow = false;
+    if (isRealLeader && options.isAlternating) {
+      peers.send(
+          network.selectPeer(30, Integer.MAX_VALUE),
+          new Message.Objection(epoch.number(), Views.getWindow(nextView)));
+    }
   }
 
   private void nullifyWindow() {
@@ -215,21 +228,27 @@ final class EmulatedCluster {
       sendHeartbeats();
     }
     boolean isWindowOver =
-        (Views.isWindowStart(nextView) && blockMs > windowStartMs)
+        (Views.isWindowStart(nextView)
+                && blockMs > windowStartMs
+                && Terms.isCycleStart(Views.getWindow(nextView)))
             || (isRealLeader
                 ? nextView >= nullifiedView
                     || nowMs - Math.max(blockMs, windowStartMs) > LEADER_TIMEOUT_MS
-                : nowMs - windowStartMs
-                    >= (hasFenceInWindow ? Tuning.MIN_WINDOW_MS : Tuning.WINDOW_WORK_MS));
+                : (hasFenceInWindow || mayLead)
+                    && nowMs - windowStartMs
+                        >= (hasFenceInWindow ? Tuning.MIN_WINDOW_MS : Tuning.TERM_WORK_MS));
     boolean isRealSuccessor =
         mayLead
             && !isRealLeader
             && getLeader(nextView + Views.WINDOW_LENGTH) == network.realIndex
-            && nowMs - windowStartMs >= Tuning.WINDOW_WORK_MS - Tuning.HANDOFF_MS;
+            && nowMs - windowStartMs >= Tuning.TERM_WORK_MS - Tuning.HANDOFF_MS;
     if (isRealLeader || isRealSuccessor) {
       pool.sendInputs(peers, tip);
     }
-    if (isWindowOver && unnotarizedBlocks.isEmpty()) {
+    // The finalization of a renewal view decides who leads the next window.
+    if (isWindowOver
+        && unnotarizedBlocks.isEmpty()
+        && (unfinalizedBlocks.isEmpty() || !Terms.isRenewalView(nextView - 1))) {
       if (!Views.isWindowStart(nextView) || blockMs <= windowStartMs) {
         nullifyWindow();
       }
@@ -270,7 +289,9 @@ final class EmulatedCluster {
     if (block != null) {
       long nowMs = System.currentTimeMillis();
       statistics.addSample(
-          Views.isWindowStart(nextView) ? "leader_handover_gap_ms" : "leader_block_gap_ms",
+          Views.isWindowStart(nextView) && !isContinued(nextView)
+              ? "leader_handover_gap_ms"
+              : "leader_block_gap_ms",
           nowMs - blockMs);
       try {
         addBlock((BlockOutcome) ledger.execute(tip, block), nowMs);
@@ -298,6 +319,8 @@ final class EmulatedCluster {
   private void commitBlock(SentBlock sent) {
     finalization = sendCertificate(createStatement(VoteKind.FINALIZE, sent));
     ledger.commit(sent.outcome, Optional.of(Head.create(sent.header, finalization)));
+    schedule.getTerms().onFinalized(sent.header.view());
+    schedule.getTerms().onCommitted(sent.header.view(), sent.header.leaderIndex());
     statistics.addCount("blocks", 1);
     statistics.addCount("proposals", sent.header.batchSize());
     statistics.addCount("decisions", sent.outcome.decisions().size());

@@ -1,0 +1,164 @@
+package coop.cirrane.consensus.ordering;
+
+import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.pacing.Pacemaker;
+import coop.cirrane.consensus.protocol.Inputs;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.safety.BlockTree;
+import coop.cirrane.consensus.safety.CertificateStore;
+import coop.cirrane.core.vote.Views;
+import java.util.BitSet;
+import java.util.Optional;
+
+/**
+ * Ends the term of a leader that commits blocks and omits an input of this node. Nobody checks an
+ * objection, since it only holds the leader to {@link Tuning#TERM_WORK_MS}. See
+ * journal/leader-terms.md.
+ */
+public final class Objector {
+  private final EpochContext context;
+  private final CertificateStore certificates;
+  private final BlockTree tree;
+  private final Pacemaker pacemaker;
+  private final InputPipeline pipeline;
+  private final EscalatedInput escalatedInput;
+
+  /** The first window of the term that the following fields describe. */
+  private long termWindow = -1;
+
+  private final BitSet objectors = new BitSet();
+  private long firstReceivedMs;
+  private long sentMs;
+  private boolean isLeaderInformed;
+
+  /** The notarized view at {@link #sampleMs}. Inputs are judged once the tip has reached it. */
+  private long sampleView = Views.BASE_VIEW;
+
+  private long sampleMs = ReplicaContext.NEVER_MS;
+  private long nextSearchMs = ReplicaContext.NEVER_MS;
+  private long resumedMs = ReplicaContext.NEVER_MS;
+
+  public Objector(
+      EpochContext context,
+      CertificateStore certificates,
+      BlockTree tree,
+      Pacemaker pacemaker,
+      InputPipeline pipeline,
+      EscalatedInput escalatedInput) {
+    this.context = context;
+    this.certificates = certificates;
+    this.tree = tree;
+    this.pacemaker = pacemaker;
+    this.pipeline = pipeline;
+    this.escalatedInput = escalatedInput;
+  }
+
+  public void onObjection(int senderIndex, long window) {
+    followTerm();
+    if (context.schedule.getTerms().getTermWindow(window) == termWindow) {
+      if (objectors.isEmpty()) {
+        firstReceivedMs = context.getNowMs();
+        pacemaker.contestTerm();
+        if (context.isLeader(termWindow)) {
+          context.log(context.getNodeId(senderIndex) + " objects to this node's term");
+        }
+      }
+      objectors.set(senderIndex);
+    }
+  }
+
+  private void followTerm() {
+    if (termWindow != pacemaker.getTermWindow()) {
+      termWindow = pacemaker.getTermWindow();
+      objectors.clear();
+      sentMs = ReplicaContext.NEVER_MS;
+      isLeaderInformed = false;
+    }
+  }
+
+  /** Notes that this node could not run, so that its own delay is not blamed on the leader. */
+  public void onResumed() {
+    resumedMs = context.getNowMs();
+  }
+
+  /** In a large cluster the leader is told first, so an honest one spares all nodes the message. */
+  public void objectIfDue() {
+    followTerm();
+    long nowMs = context.getNowMs();
+    long timeoutMs = pacemaker.getTimeoutMs();
+    if (context.selfIndex < 0 || pacemaker.isTermEnding()) {
+      return;
+    }
+    // A node would otherwise time out a leader that never got the objection.
+    if (!objectors.isEmpty() && !isLeaderInformed && nowMs - firstReceivedMs >= timeoutMs / 4) {
+      informLeader();
+    }
+    if (nowMs - sentMs < timeoutMs || isContestedByHonestNode()) {
+      return;
+    }
+    Optional<Inputs> omitted = findOmittedInput();
+    if (omitted.isEmpty()) {
+      return;
+    }
+    boolean isFirst = sentMs == ReplicaContext.NEVER_MS;
+    if (isFirst) {
+      context.log(
+          "this node objects to the term of "
+              + context.getNodeId(context.schedule.getLeader(termWindow))
+              + ", which omits "
+              + describeInput(omitted.get()));
+    }
+    if (isFirst && context.getNodeCount() > context.replica.config().directSendLimit()) {
+      informLeader();
+    } else {
+      context.send(context.schedule.streamNodesByWeight(), createObjection());
+    }
+    sentMs = nowMs;
+  }
+
+  private static String describeInput(Inputs input) {
+    if (!input.proposals().isEmpty()) {
+      return "a proposal";
+    }
+    return input.records().isEmpty() ? "an input" : "a record";
+  }
+
+  private boolean isContestedByHonestNode() {
+    return 3 * objectors.stream().mapToLong(context::getWeight).sum()
+        >= context.epoch.snapshot().totalWeight();
+  }
+
+  private void informLeader() {
+    isLeaderInformed = true;
+    context.send(context.schedule.getLeader(termWindow), createObjection());
+  }
+
+  private Message createObjection() {
+    return new Message.Objection(context.getEpochNumber(), certificates.getCurrentWindow());
+  }
+
+  /** Judges by blocks that this node has executed, so a node that lags does not object. */
+  private Optional<Inputs> findOmittedInput() {
+    long nowMs = context.getNowMs();
+    long tipView = tree.getTipState().view();
+    if (tipView < sampleView || nowMs < nextSearchMs) {
+      return Optional.empty();
+    }
+    long judgedMs = tipView >= certificates.getNotarizedView() ? nowMs : sampleMs;
+    sampleView = certificates.getNotarizedView();
+    sampleMs = nowMs;
+    long sentBeforeMs = judgedMs - Tuning.OBJECTION_DELAY_MS - pacemaker.getRoundTripMs();
+    if (pacemaker.getTermWorkMs() < Tuning.OBJECTION_DELAY_MS || sentBeforeMs < resumedMs) {
+      return Optional.empty();
+    }
+    return pipeline.streamOverdueInputs(sentBeforeMs).filter(this::needsBlock).findFirst();
+  }
+
+  /** Inputs that no block can hold are tried again only after a pause. */
+  private boolean needsBlock(Inputs input) {
+    nextSearchMs = context.getNowMs() + pacemaker.getTimeoutMs() / 2;
+    return escalatedInput.needsBlock(context.selfIndex, input);
+  }
+}

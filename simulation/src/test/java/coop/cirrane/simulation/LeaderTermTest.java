@@ -1,0 +1,182 @@
+package coop.cirrane.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import coop.cirrane.consensus.Replica;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Schedule;
+import coop.cirrane.consensus.protocol.Terms;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.vote.Views;
+import coop.cirrane.simulation.cluster.Behavior;
+import coop.cirrane.simulation.cluster.NodeProcess;
+import coop.cirrane.simulation.cluster.SimulatedNode;
+import coop.cirrane.simulation.scenario.Configs;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A leader keeps its term while it serves every node, and no longer. */
+class LeaderTermTest extends ClusterTest {
+  private static final int BLOCK_INTERVAL_MS = 45;
+
+  /** The values make each block too large for a part of the block interval. */
+  private void submitUntil(BooleanSupplier isDone) {
+    for (int count = 0; !isDone.getAsBoolean(); count++) {
+      assertTrue(count < 2_000, "the condition does not hold after 20 s");
+      client.submit(ProposalType.DISPATCH_RULE, "key", "1".repeat(1_500), LIFETIME);
+      cluster.advanceTime(Duration.ofMillis(10));
+    }
+  }
+
+  private void submitForWindows(int windowCount) {
+    long endWindow = Views.getWindow(getView()) + windowCount;
+    submitUntil(() -> Views.getWindow(getView()) >= endWindow);
+  }
+
+  private long getView() {
+    return cluster.getNewestStatus().view();
+  }
+
+  private void startCluster() {
+    start(createOptions(1, 9).setConfig(Configs.createWithInterval(BLOCK_INTERVAL_MS)));
+    rotateUntilSuccessorDiffers();
+  }
+
+  private void rotateUntilSuccessorDiffers() {
+    rotateLeaderUntil(leader -> !isNextLeader(leader));
+  }
+
+  @Test
+  void aLeaderContinuesWithoutAGapOrASecondCopyOfAnInput() {
+    startCluster();
+    submitForWindows(1);
+    int height = (int) getCommittedHeight();
+    SimulatedNode leader = cluster.getLeader();
+    Multiset<Digest> sentIds = HashMultiset.create();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, _, message) -> {
+              if (message instanceof Message.InputSubmission submission) {
+                submission.inputs().proposals().forEach(signed -> sentIds.add(signed.id()));
+              }
+              return true;
+            });
+
+    submitForWindows(3);
+
+    List<Block> blocks = cluster.getInvariants().getBlocks();
+    for (int index = height; index < blocks.size(); index++) {
+      assertEquals(leader.getIndex(), blocks.get(index).header().leaderIndex());
+      long gapMs =
+          cluster.getBuildTimeMs(blocks.get(index)) - cluster.getBuildTimeMs(blocks.get(index - 1));
+      assertTrue(gapMs <= BLOCK_INTERVAL_MS + 5, "no block for " + gapMs + " ms");
+    }
+    assertTrue(sentIds.size() > 300, sentIds.size() + " proposals");
+    assertEquals(sentIds.elementSet().size(), sentIds.size());
+  }
+
+  @ParameterizedTest(name = "viewOffset={0}")
+  @ValueSource(ints = {3, 23, 24, 25, 28, 31})
+  void theSuccessorDoesNotDependOnTheViewAtWhichATermEnds(int viewOffset) {
+    startCluster();
+    SimulatedNode leader = cluster.getLeader();
+    int successorIndex = cluster.getSchedule().getLeader(Views.getWindow(getView()) + 1);
+    submitForWindows(2);
+    submitUntil(() -> getView() % Views.WINDOW_LENGTH >= viewOffset);
+    long endMs = cluster.getWallTimeMs();
+
+    leader.pause();
+
+    submitUntil(
+        () ->
+            cluster.getInvariants().getBlocks().getLast().header().leaderIndex()
+                != leader.getIndex());
+    Block first = cluster.getInvariants().getBlocks().getLast();
+    assertEquals(successorIndex, first.header().leaderIndex());
+    long gapMs = cluster.getBuildTimeMs(first) - endMs;
+    assertTrue(gapMs < 500, "no block for " + gapMs + " ms");
+  }
+
+  @ParameterizedTest(name = "usesRelays={0}, maxDelayMs={1}")
+  @CsvSource({"false, 2200", "true, 2500"})
+  void oneNodeEndsALongTermThatOmitsItsProposal(boolean usesRelays, int maxDelayMs) {
+    Behavior censor =
+        new Behavior() {
+          @Override
+          public void receive(NodeProcess process, String peerId, Message message) {
+            boolean isOmitted =
+                message instanceof Message.InputSubmission submission
+                    && submission.inputs().proposals().stream()
+                        .anyMatch(signed -> signed.proposal().key().equals("omitted"));
+            if (!isOmitted && !(message instanceof Message.Objection)) {
+              process.deliver(peerId, message);
+            }
+          }
+        };
+    start(createOptions(1, 9).setBehavior(0, censor).setConfig(Configs.create(usesRelays)));
+    rotateLeaderUntil(leader -> !leader.isHonest() && !isNextLeader(leader));
+    submitForWindows(4);
+    assertEquals(0, cluster.getLeader().getIndex());
+    SignedProposal proposal =
+        client.createProposal(ProposalType.DISPATCH_RULE, "omitted", "1", LIFETIME);
+    long startMs = cluster.getWallTimeMs();
+
+    cluster.getNode(8).execute(replica -> replica.submitProposal(proposal));
+
+    submitUntil(() -> client.findOutcome(proposal).isPresent());
+    assertOutcome(Outcome.PASSED, proposal);
+    long delayMs = cluster.getWallTimeMs() - startMs;
+    assertTrue(delayMs <= maxDelayMs, "the proposal took " + delayMs + " ms");
+  }
+
+  @Test
+  void anObjectionThatOneFollowerGetsCausesAHandoverAndNoTimeout() {
+    startCluster();
+    submitForWindows(2);
+    SimulatedNode leader = cluster.getLeader();
+    long nullifiedCount = countNullifiedWindows(leader);
+    Message objection = new Message.Objection(0, Views.getWindow(getView()));
+
+    getFollowers().getFirst().execute(replica -> replica.onMessage("n0001", objection));
+
+    submitForWindows(1);
+    assertNotEquals(leader, cluster.getLeader());
+    assertEquals(nullifiedCount, countNullifiedWindows(leader));
+  }
+
+  @Test
+  void aRestartedNodeKnowsTheSuccessors() {
+    startCluster();
+    submitForWindows(2);
+    cluster.getLeader().execute(Replica::yieldLeadership);
+    submitForWindows(3);
+    advanceSeconds(1);
+    SimulatedNode node = getFollowers().getFirst();
+    Schedule expected = node.getProcess().getReplica().getSchedule();
+    long window = Views.getWindow(getView());
+    assertTrue(window < Terms.CYCLE_WINDOW_COUNT);
+
+    node.crash();
+    node.start();
+
+    Schedule restored = node.getProcess().getReplica().getSchedule();
+    assertEquals(
+        LongStream.range(window, window + 7).mapToObj(expected::getLeader).toList(),
+        LongStream.range(window, window + 7).mapToObj(restored::getLeader).toList());
+  }
+}
