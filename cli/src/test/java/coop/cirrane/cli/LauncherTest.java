@@ -43,7 +43,6 @@ class LauncherTest {
         .close();
   }
 
-  /** A script stands for the JVM, since a class path of directories cannot be cached. */
   @ParameterizedTest
   @CsvSource({
     "verify, verify-*.aot",
@@ -52,6 +51,37 @@ class LauncherTest {
     "node, node-*.aot.classes"
   })
   void replacesADamagedCacheBeforeItsUse(String command, String damagedGlob) throws Exception {
+    ProcessBuilder builder = createScriptedCommand(command);
+    assertTrue(readOutput(builder).contains("creating the startup cache"));
+    String expected = readOutput(builder);
+    assertTrue(expected.matches("(read intact\n|eager\n)+"), expected);
+
+    try (var files = Files.newDirectoryStream(directory.resolve("cache"), damagedGlob)) {
+      Files.writeString(files.iterator().next(), "broken\n");
+    }
+
+    String output = readOutput(builder);
+    assertTrue(output.contains("creating the startup cache") && output.endsWith(expected), output);
+    assertEquals(expected, readOutput(builder));
+  }
+
+  @Test
+  void compilesEagerlyUnlessTheNodeHasHistory() throws IOException {
+    Path config = directory.resolve("node.json");
+    Files.writeString(config, "{\"data_directory\" : \"the data\"}");
+    Path segment = Files.createDirectories(directory.resolve("the data/segments")).resolve("1.seg");
+    Files.write(segment, new byte[1 << 10]);
+    ProcessBuilder builder = createScriptedCommand("node", "--config", config.toString());
+    assertTrue(readOutput(builder).contains("eager"));
+
+    Files.write(segment, new byte[2 << 20]);
+    assertEquals("read intact\n", readOutput(builder));
+    builder.command().add("--data-dir=" + directory);
+    assertTrue(readOutput(builder).contains("eager"));
+  }
+
+  /** A script stands for the JVM, since a class path of directories cannot be cached. */
+  private ProcessBuilder createScriptedCommand(String... arguments) throws IOException {
     Path javaHome = Files.createDirectories(directory.resolve("jdk/bin")).getParent();
     Files.copy(Path.of(System.getProperty("java.home"), "release"), javaHome.resolve("release"));
     for (String tool : List.of("java", "javac")) {
@@ -67,27 +97,20 @@ class LauncherTest {
                     echo "AOTCache creation is complete: ${argument#*=}" ;;
                   -XX:AOTCache=* | -Dcirrane.trainedClasses=*) echo "read $(<"${argument#*=}")" ;;
                   *.classes) echo intact >"$argument" ;;
+                  -XX:+AOTCompileEagerly) echo eager ;;
                 esac
               done
               """);
       assertTrue(script.toFile().setExecutable(true));
     }
     ProcessBuilder builder =
-        new ProcessBuilder("bash", directory.resolve("bin/cirrane").toString(), command)
+        new ProcessBuilder("bash", directory.resolve("bin/cirrane").toString())
             .redirectErrorStream(true);
+    builder.command().addAll(List.of(arguments));
+    builder.environment().remove("CIRRANE_EAGER_COMPILATION");
     builder.environment().put("JAVA_HOME", javaHome.toString());
     builder.environment().put("CIRRANE_CACHE_DIR", directory.resolve("cache").toString());
-    assertTrue(readOutput(builder).contains("creating the startup cache"));
-    String expected = readOutput(builder);
-    assertTrue(expected.matches("(read intact\n)+"), expected);
-
-    try (var files = Files.newDirectoryStream(directory.resolve("cache"), damagedGlob)) {
-      Files.writeString(files.iterator().next(), "broken\n");
-    }
-
-    String output = readOutput(builder);
-    assertTrue(output.contains("creating the startup cache") && output.endsWith(expected), output);
-    assertEquals(expected, readOutput(builder));
+    return builder;
   }
 
   private static String readOutput(ProcessBuilder builder) throws IOException {

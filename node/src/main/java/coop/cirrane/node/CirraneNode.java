@@ -3,6 +3,8 @@ package coop.cirrane.node;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.consensus.Replica;
+import coop.cirrane.consensus.ReplicaStatus;
+import coop.cirrane.consensus.ReplicaStatus.Phase;
 import coop.cirrane.consensus.host.NodeIdentity;
 import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.consensus.protocol.Message;
@@ -63,6 +65,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,6 +83,7 @@ public final class CirraneNode implements AutoCloseable {
   private final KnownKeyScheme knownKeyScheme = new KnownKeyScheme();
   private final SignatureScheme scheme = new CachingSignatureScheme(knownKeyScheme);
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private final CountDownLatch catchUpEnd = new CountDownLatch(1);
   private final SigningService signer;
   private final PrometheusMeterRegistry meterRegistry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -271,7 +275,10 @@ public final class CirraneNode implements AutoCloseable {
     replicaThread.execute(board::start);
   }
 
-  /** Speeds up Ed25519 verification in the background. Call it only in a node's own process. */
+  /**
+   * Speeds up Ed25519 verification in the background. Call it only in a node's own process. A
+   * restarted node first catches up, for which it verifies no such signature.
+   */
   @SuppressWarnings("ThreadPriorityCheck") // The priority affects only speed.
   public void startTableVerifier() {
     Thread.ofPlatform()
@@ -281,6 +288,9 @@ public final class CirraneNode implements AutoCloseable {
         .start(
             () -> {
               try {
+                if (getLedger().getFinalizedState().height() > 0) {
+                  catchUpEnd.await();
+                }
                 LOG.info(
                     "lists of Ed25519 signatures are verified with {}",
                     knownKeyScheme.enableTablesIfFaster(TABLE_TRIAL_TIMEOUT)
@@ -355,9 +365,12 @@ public final class CirraneNode implements AutoCloseable {
   }
 
   private void reportHealth() {
+    ReplicaStatus status = replica.getStatus();
+    if (status.phase() != Phase.RECOVERING && status.phase() != Phase.CATCHING_UP) {
+      catchUpEnd.countDown();
+    }
     peerHealth.sendReports(
-        VoterFault.detect(
-            replica.getStatus(), signer.isConnected(), policy.getStatus().toHealth()));
+        VoterFault.detect(status, signer.isConnected(), policy.getStatus().toHealth()));
     replicaThread.schedule(PeerHealth.ROUND_INTERVAL_MS, this::reportHealth);
   }
 

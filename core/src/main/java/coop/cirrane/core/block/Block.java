@@ -185,9 +185,15 @@ public final class Block implements Encodable {
     return proposals;
   }
 
+  /** Decodes no other part of the body, and so requires a block that is known to be valid. */
   public List<RangeRecord> listRecords() {
+    SoftReference<List<BodyPart>> reference = softParts;
+    List<BodyPart> parts = reference == null ? null : reference.get();
+    if (parts == null) {
+      parts = hasParts() ? PartsBody.decodeRecordParts(bodyBytes) : List.of();
+    }
     List<RangeRecord> records = new ArrayList<>();
-    for (BodyPart part : hasParts() ? getParts() : List.<BodyPart>of()) {
+    for (BodyPart part : parts) {
       if (part instanceof BodyPart.Records(List<RangeRecord> inputs)) {
         records.addAll(inputs);
       }

@@ -10,6 +10,7 @@ import coop.cirrane.core.codec.Domain;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * The body of a block from rules version 4 on: a marker, then each part with its length. Its hash
@@ -27,6 +28,8 @@ public final class PartsBody {
       new ByteWriter().writeCount(Limits.MAX_BATCH_SIZE + 2).toBytes();
 
   private static final byte[] EMPTY = BlockBody.EMPTY.encode();
+
+  private static final int RECORDS_TAG = 1;
 
   private PartsBody() {}
 
@@ -52,6 +55,15 @@ public final class PartsBody {
     if (Arrays.equals(bodyBytes, EMPTY)) {
       return List.of();
     }
+    return decodeParts(bodyBytes, _ -> true);
+  }
+
+  /** Skips the other parts, whose proposals would each be hashed. */
+  static List<BodyPart> decodeRecordParts(byte[] bodyBytes) {
+    return decodeParts(bodyBytes, tag -> tag == RECORDS_TAG);
+  }
+
+  private static List<BodyPart> decodeParts(byte[] bodyBytes, IntPredicate isSelectedTag) {
     return ByteReader.decode(
         bodyBytes,
         reader -> {
@@ -60,7 +72,11 @@ public final class PartsBody {
           List<BodyPart> parts = new ArrayList<>();
           while (reader.hasRemaining()) {
             int endOffset = readPartLength(reader, parts.size()) + reader.getOffset();
-            parts.add(BodyPart.read(reader));
+            if (isSelectedTag.test(reader.peekByte())) {
+              parts.add(BodyPart.read(reader));
+            } else {
+              reader.skipFixed(endOffset - reader.getOffset());
+            }
             checkArgument(
                 reader.getOffset() == endOffset, "part %s has a wrong length", parts.size() - 1);
           }

@@ -136,6 +136,7 @@ class RangeFormatsTest {
     Block block = Block.create(parts, values::nextHeader);
 
     assertEquals(parts, ByteReader.decode(block.encode(), Block::read).getParts());
+    assertEquals(block.listRecords(), block.withoutDecodedBody().listRecords());
     assertNotEquals(
         block.header().bodyHash(),
         Block.create(parts.reversed(), values::nextHeader).header().bodyHash());

@@ -267,7 +267,8 @@ public record ArchivedBlock(
     return encoding.length < 2 || encoding[1] != 0;
   }
 
-  public static ArchivedBlock read(ByteReader reader) {
+  /** Decodes only the block and its head from a valid encoding, and so hashes no entry. */
+  public static ArchivedBlock readWithoutResults(ByteReader reader) {
     boolean isExtended = readVersion(reader) == EXTENDED_FORMAT_VERSION;
     boolean hasHead = reader.readBoolean();
     Block block = Block.readBody(reader, readHeaderFields(reader, isExtended));
@@ -279,13 +280,19 @@ public record ArchivedBlock(
                     NodeSet.read(reader),
                     reader.readCompressedBlsSignature()))
             : Optional.empty();
+    return new ArchivedBlock(block, head, List.of(), List.of(), List.of());
+  }
+
+  public static ArchivedBlock read(ByteReader reader) {
+    ArchivedBlock prefix = readWithoutResults(reader);
+    Block block = prefix.block;
     return new ArchivedBlock(
         block,
-        head,
+        prefix.head,
         readEntries(reader, block.header()),
         reader.readList(Limits.MAX_BATCH_SIZE, SignedProposal::read),
         reader.readList(EpochTransition.MAX_CHANGE_COUNT, SnapshotChange::read),
-        isExtended
+        block.header().extension().isPresent()
             ? reader.readList(Contradiction.MAX_COUNT_PER_BLOCK, Contradiction::read)
             : List.of());
   }

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
-import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.range.RangeChoices;
@@ -35,11 +34,8 @@ final class TallyReplay {
         page.getTally(context.table, snapshot);
         startedPages.put(page.layout.lastNumber(), page);
       }
-      for (BodyPart part : block.getParts()) {
-        if (part instanceof BodyPart.Records(List<RangeRecord> records)) {
-          applyRecords(context, startedPages, snapshot, block.header().timestampMs(), records);
-        }
-      }
+      applyRecords(
+          context, startedPages, snapshot, block.header().timestampMs(), block.listRecords());
     }
   }
 

@@ -101,6 +101,16 @@ final class BlockCache {
         .or(() -> Optional.ofNullable(readRecord(height)).map(ArchivedBlock::readBody));
   }
 
+  /** Like {@link #find}, but it keeps nothing, and the result may lack the block's entries. */
+  Optional<ArchivedBlock> findWithoutResults(long height) {
+    return findRecent(height)
+        .or(() -> Optional.ofNullable(loadedBlocks.getIfPresent(height)))
+        .or(
+            () ->
+                Optional.ofNullable(readRecord(height))
+                    .map(record -> ArchivedBlock.readWithoutResults(new ByteReader(record))));
+  }
+
   /** Returns a block that the manifest lists. Empty means that its record is damaged. */
   Optional<ArchivedBlock> find(long height) {
     ArchivedBlock cached = recentBlocks.get(height);

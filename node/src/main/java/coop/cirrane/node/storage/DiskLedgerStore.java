@@ -320,7 +320,7 @@ public final class DiskLedgerStore implements LedgerStore {
     if (!manifest.holdsBlock(height)) {
       return Optional.empty();
     }
-    Optional<ArchivedBlock> archived = blocks.find(height);
+    Optional<ArchivedBlock> archived = blocks.findWithoutResults(height);
     if (archived.isEmpty()) {
       // A block that a full disk has kept in the queue needs no rebuild.
       writeLog(log::writeQueuedRecords);
@@ -410,9 +410,11 @@ public final class DiskLedgerStore implements LedgerStore {
     return manifest.holdsBlock(height) ? blocks.find(height) : Optional.empty();
   }
 
-  /** Like {@link #findArchivedBlock}, but it includes the {@link RefetchedBlocks}. */
+  /** Includes the {@link RefetchedBlocks}. Only the block and the head of the result are valid. */
   Optional<ArchivedBlock> findChainBlock(long height) {
-    return manifest.holdsBlock(height) ? blocks.find(height) : refetchedBlocks.findBlock(height);
+    return manifest.holdsBlock(height)
+        ? blocks.findWithoutResults(height)
+        : refetchedBlocks.findBlock(height);
   }
 
   /** Adds blocks of peers, without their entries, to the orphans of {@link #readOrphanedChain}. */

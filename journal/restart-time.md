@@ -1,0 +1,28 @@
+# From a start to the first ballot
+
+A node that restarted under `delayed` at 3,000/s was ready after 16 to 23 s. The requirement is 10 s.
+
+## Where the time went
+
+One node on one core of a busy machine starts from a copy of its data directory, and replays a fixed backlog from three idle peers. The core is never idle, so the
+time is the sum of the threads. Single runs; equal ones differed by about 1 s.
+
+| Change, each on top of the previous | API listens, s | Rejoined, s | Main | Replica | C1 | C2 | Comb trial |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `b0e9545e` | 8.6 | 20.4 | 4.0 | 5.3 | 4.8 | 1.6 | 2.1 |
+| Hot tallies decode only records; the trial waits for the catch-up; SHA-256 waits for C2 | 6.6 | 16.0 | 2.6 | 4.7 | 3.9 | 2.1 | 0 |
+| No eager compilation | 4.8 | 13.8 | 2.6 | 6.1 | 2.3 | 1.1 | 0 |
+| C1 does not inline the SHA-256 round | 4.6 | 12.0 | 2.5 | 4.8 | 2.2 | 0.9 | 0 |
+
+- The hot tallies were rebuilt from blocks that were read twice, with a hash of every entry and every proposal. The blocks that a node serves to a returning peer had the same cost.
+- Only C2 uses the SHA instructions. The method that calls them waited behind 2,000 eager requests, and C1 inlined the software version into its callers.
+- Eager compilation cannot be postponed: the JVM queues 3,000 requests before `main` can add a directive. The launcher therefore leaves it out if the node has history.
+
+## What failed
+
+| Option | Result |
+| --- | --- |
+| The JVM's replay thread under `SCHED_IDLE` | C1 fell from 2.7 to 1.3 s when another process set it at once, and only to 2.0 s from `main` |
+| Ignoring the cache's profiles | 16.5 s against 13.8 |
+| Less inlining in C1; higher thresholds | 12.8 and 12.0 s against 12.0 |
+| C1 alone | 12.1 s against 13.8, but the node would stay slow |
