@@ -212,6 +212,18 @@ class HeldRecordTest extends OffenseTest {
   }
 
   @Test
+  void aRecordWithANumberAboveItsAnchorIsComparedAfterARestart() {
+    Digest openingHash = passProposal(LIFETIME);
+    recordBallots(signRecord(0, openingHash, "y"));
+    passProposal(LIFETIME);
+    SimulatedNode holder = getHolder(0);
+    send(holder, createMessage(signRecord(0, openingHash, "ny")));
+    holder.crash();
+    holder.start();
+    assertProved();
+  }
+
+  @Test
   void aMessageOfAnEpochBeforeTheOpeningCountsAgainstItsSigner() {
     closeEpochs(2);
     rotateLeaderUntil(SimulatedNode::isHonest);

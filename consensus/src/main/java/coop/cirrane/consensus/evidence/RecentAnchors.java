@@ -15,7 +15,7 @@ final class RecentAnchors {
   private static final int MAX_BLOCK_COUNT = 1_024;
 
   enum Status {
-    /** Another block is final at its height, or it precedes the opening of the record's numbers. */
+    /** Another block is final at its height. */
     VOID,
     FUTURE,
     UNKNOWN,
@@ -44,7 +44,8 @@ final class RecentAnchors {
               .findPage(number)
               .filter(found -> found.layout().firstNumber() <= number)
               .orElse(null);
-      if (page == null || anchor.height() > page.batch().openingHeader().height()) {
+      // A record with numbers above its anchor cannot count, but can still prove an offense.
+      if (page == null || anchor.height() != page.batch().openingHeader().height()) {
         return Status.UNKNOWN;
       }
       hash = page.batch().openingHash();
