@@ -24,7 +24,6 @@ import coop.cirrane.consensus.ordering.Proposer;
 import coop.cirrane.consensus.ordering.VoteCollector;
 import coop.cirrane.consensus.ordering.Voter;
 import coop.cirrane.consensus.pacing.Availability;
-import coop.cirrane.consensus.pacing.CatchUpRules;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.Terms;
 import coop.cirrane.consensus.records.RecordSender;
@@ -205,7 +204,8 @@ final class EpochInstance {
   void startEpoch() {
     outbox.onEpochStarted(context, submissions);
     shared.offenses.onEpochStarted(new CurrentEpoch(context, certificates, recordSender));
-    caster.onEpochStarted(new CastingEpoch(context, tree, recordSender, submissions::submitFence));
+    caster.onEpochStarted(
+        new CastingEpoch(context, certificates, tree, recordSender, submissions::submitFence));
     recovery.onEpochStarted(context, certificates, tree, submissions::submitFence, voter::disable);
     if (recovery.isComplete()) {
       enableSigning(0);
@@ -306,9 +306,7 @@ final class EpochInstance {
     availability.tick();
     heartbeats.sendIfDue();
     pipeline.runTick();
-    if (!CatchUpRules.isLagging(certificates) && context.selfIndex >= 0) {
-      caster.resendBallots(targets);
-    }
+    caster.resendBallots(targets);
     escalator.escalateIfDue();
     objector.objectIfDue();
     shared.clockProbe.tick(

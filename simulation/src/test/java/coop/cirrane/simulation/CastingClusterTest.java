@@ -14,6 +14,7 @@ import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +31,11 @@ abstract class CastingClusterTest extends ClusterTest {
   }
 
   ClusterOptions createChoiceOptions(int nodeCount) {
-    return createOptions(1, nodeCount)
+    return createChoiceOptions(Collections.nCopies(nodeCount, 10));
+  }
+
+  ClusterOptions createChoiceOptions(List<Integer> weights) {
+    return new ClusterOptions(1, weights)
         .setVotePattern(
             (index, signed) ->
                 signed.proposal().changes().getFirst().type().equals(ProposalType.DISPATCH_RULE)

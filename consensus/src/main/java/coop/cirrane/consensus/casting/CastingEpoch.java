@@ -1,15 +1,21 @@
 package coop.cirrane.consensus.casting;
 
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.pacing.CatchUpRules;
 import coop.cirrane.consensus.records.RecordSender;
 import coop.cirrane.consensus.safety.BlockTree;
+import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.ledger.voter.Voter;
 
 /** The components of the current epoch that the caster uses. */
 public record CastingEpoch(
-    EpochContext context, BlockTree tree, RecordSender sender, OwnFence.Sink fenceSink) {
+    EpochContext context,
+    CertificateStore certificates,
+    BlockTree tree,
+    RecordSender sender,
+    OwnFence.Sink fenceSink) {
   int getSelfIndex() {
     return context.selfIndex;
   }
@@ -24,6 +30,11 @@ public record CastingEpoch(
     return tip.epoch().number() == context.getEpochNumber()
         ? (EngineState) tip
         : getFinalizedState();
+  }
+
+  /** Returns whether the tip is too old to show what the leaders have recorded lately. */
+  boolean isLagging() {
+    return context.isReplaying() || CatchUpRules.isLagging(certificates);
   }
 
   Voter getVoter() {

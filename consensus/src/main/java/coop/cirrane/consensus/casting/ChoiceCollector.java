@@ -129,7 +129,7 @@ final class ChoiceCollector {
     return -1;
   }
 
-  /** Visits the next open pages, or, once none is left, a few decided ones. */
+  /** Visits the next open pages, or, once none is left and no replay runs, a few decided ones. */
   void scanIfDue() {
     CastingEpoch epoch = getEpoch.get();
     long nowMs = epoch.context().getNowMs();
@@ -143,6 +143,7 @@ final class ChoiceCollector {
     isReadingOpenPages = pendingReadCount > 0;
     if (openScan.isEmpty()
         && pendingReadCount == 0
+        && !epoch.context().isReplaying()
         && choices.getQueue(TokenBucket.BACKLOG).isEmpty()
         && choices.getByteCount() < OwnChoices.MAX_BYTES / 4) {
       scanPages(epoch, decidedScan, DECIDED_PAGES_PER_STEP, view -> !view.hasOpenProposals());

@@ -32,6 +32,7 @@ final class OwnChoices {
       new EnumMap<>(TokenBucket.class);
 
   private long byteCount;
+  private long enqueueCount;
 
   OwnChoices() {
     for (TokenBucket bucket : TokenBucket.values()) {
@@ -41,6 +42,11 @@ final class OwnChoices {
 
   long getByteCount() {
     return byteCount;
+  }
+
+  /** Returns a number that changes whenever a final page's unsigned choices or tally may have. */
+  long getEnqueueCount() {
+    return enqueueCount;
   }
 
   boolean containsOpening(Digest openingHash) {
@@ -73,8 +79,9 @@ final class OwnChoices {
   /** Queues the page's unsigned choices for a record. */
   void enqueuePage(PageChoices page, PageView view) {
     if (page.hasUnsignedChoice()) {
+      enqueueCount++;
       TokenBucket bucket = view.isHot() ? TokenBucket.PROMPT : TokenBucket.BACKLOG;
-      getQueue(page.hasUnsignedChoiceOnOpenProposal(view) ? bucket : TokenBucket.LATE).add(page);
+      getQueue(page.hasUnsignedChoice(view::isOpen) ? bucket : TokenBucket.LATE).add(page);
     }
   }
 

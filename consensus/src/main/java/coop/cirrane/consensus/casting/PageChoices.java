@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -81,6 +82,12 @@ final class PageChoices {
     return positions;
   }
 
+  Choice getChoice(int position) {
+    long number = firstNumber + position;
+    return ChoiceWords.getChoice(
+        words[(int) (ChoiceWords.getWordIndex(number) - firstWordIndex)], number);
+  }
+
   /** Requires that the position is blank. */
   void setChoice(int position, Choice choice) {
     long number = firstNumber + position;
@@ -132,10 +139,11 @@ final class PageChoices {
     return IntStream.range(0, words.length).anyMatch(offset -> getUnsignedWord(offset) != 0);
   }
 
-  boolean hasUnsignedChoiceOnOpenProposal(PageView page) {
+  /** Returns whether {@code isSelected} holds for the position of an unsigned choice. */
+  boolean hasUnsignedChoice(IntPredicate isSelected) {
     for (int offset = 0; offset < words.length; offset++) {
       for (long marks = markBallots(getUnsignedWord(offset)); marks != 0; marks &= marks - 1) {
-        if (page.isOpen(getPosition(offset, marks))) {
+        if (isSelected.test(getPosition(offset, marks))) {
           return true;
         }
       }

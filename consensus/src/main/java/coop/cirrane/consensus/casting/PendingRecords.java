@@ -7,6 +7,7 @@ import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.core.range.RangeRecord;
+import coop.cirrane.core.vote.Views;
 import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.ledger.engine.RecordRefusal;
 import coop.cirrane.ledger.engine.TokenBucket;
@@ -32,6 +33,9 @@ final class PendingRecords {
   /** Older records give way to waiting choices, and theirs are merged into later records. */
   private static final long MAX_BLOCKING_AGE_MS = 10_000;
 
+  /** A lagging node also holds the records in the blocks that it has yet to replay. */
+  private static final int LAGGING_CAPACITY_FACTOR = 16;
+
   /** Which window of {@link RecordSigner} a record fills until a block holds it. */
   enum Window {
     /** The record covers one page, and is a candidate for an aggregate or on a new opening. */
@@ -50,6 +54,9 @@ final class PendingRecords {
     private long sentMs;
     private long sentWindow;
 
+    /** The finalized view at the last send. No block up to it can hold that copy. */
+    private long sentView;
+
     /** The last window whose leader got the record when it was signed. */
     private long firstWindow;
 
@@ -64,6 +71,12 @@ final class PendingRecords {
       this.window = window;
       this.choices = choices;
       this.pages = pages;
+    }
+
+    private void markSent(CastingEpoch epoch, LeaderTargets targets) {
+      sentMs = epoch.context().getNowMs();
+      sentWindow = targets.lastWindow();
+      sentView = epoch.certificates().getFinalizedView();
     }
 
     private boolean isUnrecordedIn(EngineState tip) {
@@ -92,13 +105,13 @@ final class PendingRecords {
   }
 
   /** With one more record of up to 16 KiB per bucket, the sum is what a leader holds per signer. */
-  boolean hasCapacity(TokenBucket bucket) {
+  boolean hasCapacity(CastingEpoch epoch, TokenBucket bucket) {
     int byteCount = 0;
     for (PendingRecord record : records) {
       byteCount +=
           record.bucket == bucket ? SubmittedRecord.estimateMemoryBytes(record.choices) : 0;
     }
-    return byteCount
+    return byteCount / (epoch.isLagging() ? LAGGING_CAPACITY_FACTOR : 1)
         < SubmittedRecord.MAX_BYTES_PER_SIGNER / (bucket == TokenBucket.PROMPT ? 3 : 12);
   }
 
@@ -118,13 +131,23 @@ final class PendingRecords {
   }
 
   void onSigned(CastingEpoch epoch, PendingRecord record, SubmittedRecord signed) {
-    LeaderTargets targets = epoch.context().getTargets();
+    LeaderTargets targets = extendTargets(epoch, epoch.context().getTargets());
     record.signed = signed;
     record.signedMs = epoch.context().getNowMs();
-    record.sentMs = record.signedMs;
-    record.sentWindow = targets.lastWindow();
+    record.markSent(epoch, targets);
     record.firstWindow = record.sentWindow;
-    epoch.sender().sendRecords(List.of(signed), targets);
+    if (epoch.isLagging()) {
+      epoch.sender().sendDirectly(List.of(signed), targets, -1);
+    } else {
+      epoch.sender().sendRecords(List.of(signed), targets);
+    }
+  }
+
+  /** A lagging node learns late of a window's end. */
+  private static LeaderTargets extendTargets(CastingEpoch epoch, LeaderTargets targets) {
+    return epoch.isLagging()
+        ? targets.withLastWindow(Math.max(targets.lastWindow(), targets.currentWindow() + 1))
+        : targets;
   }
 
   /** Queues the record's unsettled choices again. */
@@ -151,28 +174,39 @@ final class PendingRecords {
 
   /** The next epoch has other leaders. The records stay valid. */
   void onEpochStarted() {
-    records.forEach(record -> record.sentWindow = -1);
+    for (PendingRecord record : records) {
+      record.sentWindow = -1;
+      record.sentView = Views.BASE_VIEW;
+    }
   }
 
-  void resendRecords(CastingEpoch epoch, LeaderTargets targets) {
+  /** A lagging node resends a record only once the replay has passed the blocks that omit it. */
+  void resendRecords(CastingEpoch epoch, LeaderTargets currentTargets) {
+    boolean isLagging = epoch.isLagging();
+    LeaderTargets targets = extendTargets(epoch, currentTargets);
     long nowMs = epoch.context().getNowMs();
     Map<Long, List<SubmittedRecord>> dueBySentWindow = new TreeMap<>();
     for (PendingRecord record : List.copyOf(records)) {
+      if (isLagging && epoch.certificates().getCommittedView() < record.sentView) {
+        record.sentMs = nowMs;
+      }
       boolean isOverdue =
           nowMs - record.sentMs
               >= (record.bucket == TokenBucket.LATE ? LATE_RESEND_INTERVAL_MS : RESEND_INTERVAL_MS);
       SubmittedRecord signed = record.signed;
-      if (signed == null || (!isOverdue && !targets.hasLeaderAfter(record.sentWindow))) {
+      if (signed == null
+          || (!isOverdue && (isLagging || !targets.hasLeaderAfter(record.sentWindow)))) {
         continue;
       }
       RecordRefusal refusal = epoch.getTipState().checkRecord(signed.record(), 0).orElse(null);
       if (refusal == null) {
-        checkArrival(record, targets);
+        if (!isLagging) {
+          checkArrival(record, targets);
+        }
         dueBySentWindow
             .computeIfAbsent(isOverdue ? -1 : record.sentWindow, _ -> new ArrayList<>())
             .add(signed);
-        record.sentWindow = targets.lastWindow();
-        record.sentMs = nowMs;
+        record.markSent(epoch, targets);
       } else if (refusal != RecordRefusal.NOTHING_NEW) {
         releaseRecord(epoch, record); // Its anchor is abandoned, fenced or removed.
       }
@@ -202,7 +236,7 @@ final class PendingRecords {
       long ageMs = record.signed == null ? 0 : nowMs - record.signedMs;
       if (ageMs >= MAX_BLOCKING_AGE_MS
           && !choices.getQueue(record.bucket).isEmpty()
-          && !hasCapacity(record.bucket)) {
+          && !hasCapacity(epoch, record.bucket)) {
         releaseRecord(epoch, record);
       } else if (ageMs >= RESEND_INTERVAL_MS) {
         record.pages.forEach(

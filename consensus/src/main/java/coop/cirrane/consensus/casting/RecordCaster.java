@@ -140,15 +140,18 @@ public final class RecordCaster {
             || ballots.choices.getByteCount() > 0);
   }
 
-  /** Signs the ballots that are due. {@code isRecovered} is whether the node votes on blocks. */
+  /**
+   * Signs the ballots that are due, also during a replay, which can outlast a deadline. {@code
+   * isRecovered} is whether the node votes on blocks.
+   */
   public void castBallots(boolean isRecovered) {
     CastingEpoch current = getEpoch();
-    if (ballots == null || current.context().isReplaying()) {
+    if (ballots == null) {
       return;
     }
     if (!fence.isConfirmed()) {
       // Until it is complete, the recovery submits the fence.
-      if (isRecovered && needsFence()) {
+      if (isRecovered && needsFence() && !current.context().isReplaying()) {
         fence.submitIfDue(current.context(), current.fenceSink());
       }
       return;
@@ -168,7 +171,7 @@ public final class RecordCaster {
 
   /** Sends the unrecorded ballots to the leaders that lack them, or again if they are overdue. */
   public void resendBallots(LeaderTargets targets) {
-    if (ballots != null && !getEpoch().context().isReplaying()) {
+    if (ballots != null) {
       ballots.records.resendRecords(getEpoch(), targets);
     }
   }

@@ -44,7 +44,7 @@ final class RecordSigner {
   private static final int BURST_COUNT = 8;
 
   /** The choices of this many proposals are likely to equal those of many other nodes. */
-  private static final int MAX_AGGREGATED_BALLOT_COUNT = 8;
+  static final int MAX_AGGREGATED_BALLOT_COUNT = 8;
 
   /** The least mean interval between two records on cold or on decided pages. */
   private static final int BACKGROUND_INTERVAL_MS = 100;
@@ -56,16 +56,10 @@ final class RecordSigner {
   private static final int REFUSAL_TOKEN_COUNT = 24;
 
   /** The unrecorded records that all nodes share by weight, beyond one each. */
-  private static final int SHARED_WINDOW_SIZE = 512;
+  private static final int SHARED_WINDOW_SIZE = 1_024;
 
   /** The further records of one page that the blocks in flight need. */
   private static final int PIPELINE_WINDOW_SIZE = 6;
-
-  /** Late records with this many ballots show a high rate, at which none is aggregated. */
-  private static final int MIN_PACED_LATE_BALLOT_COUNT = 64;
-
-  /** Makes all nodes together sign 500 such records a second. */
-  private static final int LATE_PAUSE_MS_PER_NODE = 2;
 
   private final OwnChoices choices;
   private final PendingRecords records;
@@ -75,7 +69,7 @@ final class RecordSigner {
   /** By bucket, the time at which all of this node's records so far have earned their tokens. */
   private final long[] earnedMs = new long[TokenBucket.values().length];
 
-  private long latePauseEndMs = ReplicaContext.NEVER_MS;
+  private final RecordPacer pacer;
   private long wakeUpMs = ReplicaContext.NEVER_MS;
 
   RecordSigner(
@@ -84,14 +78,14 @@ final class RecordSigner {
     this.records = records;
     this.fence = fence;
     this.getEpoch = getEpoch;
+    pacer = new RecordPacer(choices);
     Arrays.fill(earnedMs, ReplicaContext.NEVER_MS);
   }
 
   /** Requires that {@code tip} holds this process's fence, and that the signer has its headers. */
   void signDueRecords(CastingEpoch epoch, EngineState tip) {
     for (TokenBucket bucket : TokenBucket.values()) {
-      if (!choices.getQueue(bucket).isEmpty()
-          && (bucket != TokenBucket.LATE || epoch.context().getNowMs() >= latePauseEndMs)) {
+      if (!choices.getQueue(bucket).isEmpty()) {
         signQueue(epoch, tip, bucket);
       }
     }
@@ -102,10 +96,10 @@ final class RecordSigner {
     EpochContext context = epoch.context();
     SequencedSet<PageChoices> queue = choices.getQueue(bucket);
     int windowSize = getWindowSize(context);
-    boolean allowsMerged = records.isWindowOpen(bucket, Window.MERGED, windowSize, tip);
+    boolean allowsMerged = isMergedRecordDue(epoch, tip, bucket, windowSize);
     while (!queue.isEmpty()
-        && (allowsMerged || !queue.getLast().isFinal)
-        && records.hasCapacity(bucket)) {
+        && (allowsMerged || !(queue.getLast().isFinal || epoch.isLagging()))
+        && records.hasCapacity(epoch, bucket)) {
       long intervalMs = getIntervalMs(context, bucket);
       long debtMs = Math.max(0, earnedMs[bucket.ordinal()] - context.getNowMs());
       long waitMs =
@@ -127,11 +121,37 @@ final class RecordSigner {
       }
       boolean isSinglePage =
           !allowsMerged
-              || (allowsSinglePage && debtMs / intervalMs + queue.size() <= BURST_COUNT / 2);
+              || (allowsSinglePage
+                  && debtMs / intervalMs + queue.size() <= BURST_COUNT / 2
+                  && queue.stream().allMatch(page -> gainsFromOwnRecord(context, page)));
       if (!signRecord(epoch, tip, bucket, isSinglePage, allowsSinglePage)) {
         return;
       }
     }
+  }
+
+  /** No window applies to a lagging node, whose tip cannot show what has been recorded. */
+  private boolean isMergedRecordDue(
+      CastingEpoch epoch, EngineState tip, TokenBucket bucket, int windowSize) {
+    long pauseMs = pacer.getRemainingPauseMs(epoch.context(), bucket);
+    boolean isDue =
+        pauseMs <= 0
+            && (epoch.isLagging() || records.isWindowOpen(bucket, Window.MERGED, windowSize, tip));
+    if (pauseMs > 0) {
+      scheduleWakeUp(epoch.context(), pauseMs);
+    }
+    return isDue
+        || (bucket == TokenBucket.PROMPT
+            && !epoch.isLagging()
+            && pacer.hasUrgentChoice(epoch, tip)
+            && records.isWindowOpen(bucket, Window.MERGED, windowSize + 1, tip));
+  }
+
+  /** The record of a new opening can become void, and any other gains only from an aggregate. */
+  private static boolean gainsFromOwnRecord(EpochContext context, PageChoices page) {
+    return !page.isFinal
+        || !page.hasUnsignedChoice()
+        || isAggregateLikely(context, collectUnsignedChoices(List.of(page)), List.of(page));
   }
 
   private static int getWindowSize(EpochContext context) {
@@ -204,10 +224,8 @@ final class RecordSigner {
     }
     pages.sort(Comparator.comparingLong(page -> page.firstNumber));
     RangeChoices unsigned = collectUnsignedChoices(pages);
-    if (bucket == TokenBucket.LATE
-        && queue.isEmpty()
-        && unsigned.countBallots() >= MIN_PACED_LATE_BALLOT_COUNT) {
-      latePauseEndMs = context.getNowMs() + (long) LATE_PAUSE_MS_PER_NODE * context.getNodeCount();
+    if (queue.isEmpty() && (pages.getFirst().isFinal || epoch.isLagging())) {
+      pacer.startPause(epoch, bucket, unsigned.countBallots());
     }
     boolean isAggregated = allowsAggregate && isAggregateLikely(context, unsigned, pages);
     Window window =

@@ -93,10 +93,12 @@ class ChoiceCollectorTest {
             new ReplicaListener() {});
     EpochContext context =
         new EpochContext(replica, chain.getState().epoch(), new StepDelays(host, 400), _ -> {});
+    CertificateStore certificates = new CertificateStore(0);
     CastingEpoch epoch =
         new CastingEpoch(
             context,
-            new BlockTree(ledger, new CertificateStore(0), (_, _) -> {}),
+            certificates,
+            new BlockTree(ledger, certificates, (_, _) -> {}),
             new RecordSender(context),
             (_, _) -> {});
     OwnChoices choices = new OwnChoices();

@@ -1,0 +1,82 @@
+package coop.cirrane.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.common.collect.Lists;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Node 7 has a pause of about 200 ms. With it, nodes 0 to 4 have exactly 67% of the weight. */
+class RecordPacingTest extends CastingClusterTest {
+  private static final int GROUP_SIZE = 10;
+
+  private SimulatedNode lightNode;
+
+  @BeforeEach
+  void startCluster() {
+    start(createChoiceOptions(List.of(6_700, 6_700, 6_700, 6_700, 6_699, 8_250, 8_250, 1)));
+    setChoice(Choice.BLANK, 4, 5, 6, 7);
+    lightNode = cluster.getNode(7);
+  }
+
+  /** Returns the number of records that the node signs within 20 ms. */
+  private int castChoices(SimulatedNode node, List<SignedProposal> proposals) {
+    int initialCount = node.getProcess().getSignedRecordCount();
+    node.castChoices(proposals, Choice.YES);
+    cluster.advanceTime(Duration.ofMillis(20));
+    return node.getProcess().getSignedRecordCount() - initialCount;
+  }
+
+  private int castInGroups(SimulatedNode node, List<SignedProposal> proposals) {
+    return Lists.partition(proposals, GROUP_SIZE).stream()
+        .mapToInt(group -> castChoices(node, group))
+        .sum();
+  }
+
+  @Test
+  void aLightNodeCollectsItsChoicesAndAHeavyNodeDoesNot() {
+    List<SignedProposal> proposals = openPages(5, 10 * GROUP_SIZE, LIFETIME);
+
+    int lightCount = castInGroups(lightNode, proposals);
+    assertTrue(lightCount >= 4 && lightCount <= 6, "records in 1 s: " + lightCount);
+    assertRecorded(Choice.YES, lightNode, proposals);
+    assertEquals(50, castInGroups(cluster.getNode(4), proposals));
+  }
+
+  @Test
+  void aChoiceThatDecidesItsProposalEndsThePause() {
+    List<SignedProposal> proposals = openPages(1, 2 * GROUP_SIZE, LIFETIME);
+    SignedProposal hinged = proposals.getLast();
+    cluster.getNode(4).castChoice(hinged, Choice.YES);
+    advanceSeconds(1);
+
+    assertEquals(1, castChoices(lightNode, proposals.subList(0, GROUP_SIZE)));
+    assertEquals(0, castChoices(lightNode, proposals.subList(GROUP_SIZE, GROUP_SIZE + 2)));
+    assertEquals(1, castChoices(lightNode, List.of(hinged)));
+    assertOutcome(Outcome.PASSED, hinged);
+  }
+
+  @Test
+  void aChoiceNearItsDeadlineEndsThePause() {
+    List<SignedProposal> proposals = openPages(1, GROUP_SIZE, LIFETIME);
+    List<SignedProposal> expiring = openPages(1, 1, Duration.ofSeconds(4));
+
+    assertEquals(1, castChoices(lightNode, proposals));
+    assertEquals(1, castChoices(lightNode, expiring));
+  }
+
+  @Test
+  void singleChoicesDoNotWait() {
+    for (SignedProposal proposal : openPages(1, 3, LIFETIME)) {
+      assertEquals(1, castChoices(lightNode, List.of(proposal)));
+      assertRecorded(Choice.YES, lightNode, List.of(proposal));
+    }
+  }
+}
