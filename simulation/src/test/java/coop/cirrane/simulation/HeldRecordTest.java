@@ -147,6 +147,20 @@ class HeldRecordTest extends OffenseTest {
     assertProved();
   }
 
+  @ParameterizedTest(name = "secondHolderIndex={0}")
+  @ValueSource(ints = {0, 1})
+  void aBallotAfterAFenceHidesNoOffenseBeforeIt(int secondHolderIndex) {
+    Digest openingHash = passProposal(LIFETIME);
+    Message agreeing = signBallot(openingHash, Choice.YES);
+    Message differing = signBallot(openingHash, Choice.NO);
+    recordBallots(signRecord(0, restartOffender(), 0, "y"));
+    SimulatedNode secondHolder = getHolder(secondHolderIndex);
+    send(getHolder(0), agreeing);
+    advanceSeconds(3);
+    send(secondHolder, differing);
+    assertProved();
+  }
+
   @Test
   void aKeyRotationBetweenTheChoicesLeavesAConflictEntry() {
     Digest openingHash = passProposal(LIFETIME);

@@ -153,7 +153,7 @@ final class RecordChecker {
       TallyResult result = compareWithTallies(held, state);
       if (result == TallyResult.NEEDS_BLOCKS && verifyRecord(held)) {
         compareWithBlocks(held, state);
-      } else if (result == TallyResult.COMPLETE && !held.hasUncountedBallot) {
+      } else if (result == TallyResult.COMPLETE && isRedundant(held, state)) {
         records.releaseRecord(held);
       }
       if (result != TallyResult.COMPLETE || held.isReleased) {
@@ -229,13 +229,28 @@ final class RecordChecker {
     if (replica.getFinalizedState() instanceof EngineState state
         && anchors.classifyAnchor(held.record, state) != RecentAnchors.Status.FUTURE
         && compareWithTallies(held, state) == TallyResult.COMPLETE
-        && !held.hasUncountedBallot) {
+        && isRedundant(held, state)) {
       records.releaseRecord(held);
     } else {
       held.nextNumber = held.record.choices().firstNumber();
       held.hasUncountedBallot = false;
     }
     remainingWork = 0;
+  }
+
+  /**
+   * Returns whether the chain proves every offense that the compared record can. A fence can lie
+   * between it and the counted ballot on any number that was opened before that fence, and an
+   * unchecked anchor can be on no chain.
+   */
+  private boolean isRedundant(HeldRecord held, EngineState state) {
+    int nodeIndex = state.epoch().snapshot().indexOfVoter(held.voterNumber);
+    return !held.hasUncountedBallot
+        && (held.isRecorded
+            || nodeIndex < 0
+            || (anchors.classifyAnchor(held.record, state) == RecentAnchors.Status.FINAL
+                && held.record.choices().firstNumber()
+                    >= state.voters().getVoter(nodeIndex).fenceEndNumber()));
   }
 
   /** Advances {@link HeldRecord#nextNumber} over the pages that do not contradict the record. */
@@ -298,7 +313,10 @@ final class RecordChecker {
           if (held.nextNumber == number) {
             held.nextNumber = held.record.choices().findNextNumber(result.lastNumber() + 1);
           }
-          held.isRecorded |= result.isRecorded() || !result.evidence().isEmpty();
+          // After a conflict without blame, another node's record can still prove an offense.
+          EngineState finalized = (EngineState) replica.getFinalizedState();
+          held.isRecorded |=
+              result.isRecorded() || !result.evidence().stream().allMatch(finalized::isBlameless);
           held.hasUncountedBallot = true;
           records.setDueMs(held, replica.getNowMs());
         },
@@ -321,11 +339,12 @@ final class RecordChecker {
     List<HeldRecord> candidates = records.listRecords(held.voterNumber);
     remainingWork -= candidates.size() / 4;
     for (HeldRecord other : candidates) {
-      if (others.size() < MAX_PAIR_COUNT && held.conflictsWith(other.record)) {
+      boolean hasSameAnchor = other.record.anchor().equals(held.record.anchor());
+      if ((hasSameAnchor || others.size() < MAX_PAIR_COUNT) && held.conflictsWith(other.record)) {
         if (remainingWork-- <= -candidates.size() / 4 || held.isReleased) {
           return false;
         }
-        if (other.record.anchor().equals(held.record.anchor())) {
+        if (hasSameAnchor) {
           reportPair(held, other);
         } else if (mayBeFinal(status)
             && mayBeFinal(anchors.classifyAnchor(other.record, state))
