@@ -3,7 +3,9 @@ package coop.cirrane.consensus.casting;
 import static java.util.Objects.requireNonNull;
 
 import coop.cirrane.consensus.host.LeaderTargets;
+import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.protocol.SubmittedRecord;
+import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.core.range.RangeRecord;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +103,9 @@ final class PendingRecords {
 
   private boolean hasMissedTwice;
 
+  /** When this node last lagged. No leader answers for what it sent until then. */
+  private long laggingMs = ReplicaContext.NEVER_MS;
+
   PendingRecords(OwnChoices choices) {
     this.choices = choices;
   }
@@ -131,23 +137,28 @@ final class PendingRecords {
   }
 
   void onSigned(CastingEpoch epoch, PendingRecord record, SubmittedRecord signed) {
-    LeaderTargets targets = extendTargets(epoch, epoch.context().getTargets());
+    LeaderTargets targets = epoch.context().getTargets();
     record.signed = signed;
     record.signedMs = epoch.context().getNowMs();
     record.markSent(epoch, targets);
     record.firstWindow = record.sentWindow;
     if (epoch.isLagging()) {
-      epoch.sender().sendDirectly(List.of(signed), targets, -1);
+      sendWhileLagging(epoch, List.of(signed), targets);
     } else {
       epoch.sender().sendRecords(List.of(signed), targets);
     }
   }
 
-  /** A lagging node learns late of a window's end. */
-  private static LeaderTargets extendTargets(CastingEpoch epoch, LeaderTargets targets) {
-    return epoch.isLagging()
-        ? targets.withLastWindow(Math.max(targets.lastWindow(), targets.currentWindow() + 1))
-        : targets;
+  /** A lagging node can lack the finalizations that have continued the last leader's term. */
+  private static void sendWhileLagging(
+      CastingEpoch epoch, List<SubmittedRecord> signed, LeaderTargets targets) {
+    IntStream leaderIndexes =
+        IntStream.concat(
+            targets.streamLeadersAfter(-1, epoch.context().schedule),
+            epoch.getFinalizedState().findHeader().stream()
+                .filter(header -> !header.closesEpoch())
+                .mapToInt(BlockHeader::leaderIndex));
+    epoch.sender().sendMessages(leaderIndexes, false, signed);
   }
 
   /** Queues the record's unsettled choices again. */
@@ -181,10 +192,10 @@ final class PendingRecords {
   }
 
   /** A lagging node resends a record only once the replay has passed the blocks that omit it. */
-  void resendRecords(CastingEpoch epoch, LeaderTargets currentTargets) {
+  void resendRecords(CastingEpoch epoch, LeaderTargets targets) {
     boolean isLagging = epoch.isLagging();
-    LeaderTargets targets = extendTargets(epoch, currentTargets);
     long nowMs = epoch.context().getNowMs();
+    laggingMs = isLagging ? nowMs : laggingMs;
     Map<Long, List<SubmittedRecord>> dueBySentWindow = new TreeMap<>();
     for (PendingRecord record : List.copyOf(records)) {
       if (isLagging && epoch.certificates().getCommittedView() < record.sentView) {
@@ -211,7 +222,11 @@ final class PendingRecords {
         releaseRecord(epoch, record); // Its anchor is abandoned, fenced or removed.
       }
     }
-    dueBySentWindow.forEach((window, due) -> epoch.sender().sendDirectly(due, targets, window));
+    if (isLagging) {
+      dueBySentWindow.values().forEach(due -> sendWhileLagging(epoch, due, targets));
+    } else {
+      dueBySentWindow.forEach((window, due) -> epoch.sender().sendDirectly(due, targets, window));
+    }
   }
 
   /** A leader may keep a late record beyond its window, so that one shows no delay. */
@@ -248,6 +263,9 @@ final class PendingRecords {
 
   /** Returns the records from before {@code signedBeforeMs} that a new block could hold. */
   Stream<RangeRecord> streamOverdueRecords(CastingEpoch epoch, long signedBeforeMs) {
+    if (laggingMs + RESEND_INTERVAL_MS >= signedBeforeMs) {
+      return Stream.empty();
+    }
     EngineState tip = epoch.getTipState();
     long blockTimeMs = epoch.context().replica.getBlockTimeMs(tip);
     return List.copyOf(records).stream()

@@ -48,7 +48,7 @@ public final class RecordSender {
     sendMessages(targets.streamLeadersAfter(sentWindow, context.schedule), false, records);
   }
 
-  void sendMessages(IntStream receivers, boolean isForRelay, List<SubmittedRecord> records) {
+  public void sendMessages(IntStream receivers, boolean isForRelay, List<SubmittedRecord> records) {
     int[] receiverIndexes = receivers.toArray();
     for (List<SubmittedRecord> chunk : Lists.partition(records, Message.Records.MAX_RECORD_COUNT)) {
       context.send(
