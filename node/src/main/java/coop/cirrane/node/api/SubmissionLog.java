@@ -49,8 +49,8 @@ final class SubmissionLog implements AutoCloseable {
     if (log != null && log.getByteCount() < 2 * rewrittenByteCount + REWRITE_BYTES) {
       log.append(added);
     } else {
-      close();
-      log = AppendLog.create(file, listPending.get());
+      log =
+          log == null ? AppendLog.create(file, listPending.get()) : log.replace(listPending.get());
       rewrittenByteCount = log.getByteCount();
     }
   }

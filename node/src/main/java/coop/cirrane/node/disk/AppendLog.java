@@ -8,8 +8,10 @@ import coop.cirrane.core.codec.Encodable;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -35,6 +37,9 @@ public final class AppendLog implements Closeable {
   /** Also the size of the appends of {@link #create}, and of the zeros that extend a file. */
   private static final int BUFFER_BYTES = 256 << 10;
 
+  /** A start reads a whole file, so one that a backlog has extended is not reused. */
+  private static final int MAX_SPARE_BYTES = 16 << 20;
+
   private static final ScratchWriter PAYLOAD_BUFFER = new ScratchWriter();
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -44,6 +49,7 @@ public final class AppendLog implements Closeable {
   private ByteBuffer buffer = ByteBuffer.allocate(0);
   private int pageCount;
   private long fileSize;
+  private boolean ownsSpareFile;
   private @Nullable IOException failure;
 
   private AppendLog(Path file, FileChannel channel, long fileSize) {
@@ -58,14 +64,56 @@ public final class AppendLog implements Closeable {
    */
   public static AppendLog create(Path file, Iterable<? extends Encodable> records)
       throws IOException {
-    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-    Files.deleteIfExists(temporaryFile);
-    FileChannel channel =
-        FileChannel.open(temporaryFile, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+    Files.deleteIfExists(getSparePath(file));
+    Files.deleteIfExists(getTemporaryPath(file));
+    return writeFile(file, records, () -> {});
+  }
+
+  /**
+   * Closes this log, and does what {@link #create} does. The new log takes the space of the one
+   * that the previous call replaced, and so need not be extended with zeros.
+   */
+  public AppendLog replace(Iterable<? extends Encodable> records) throws IOException {
+    if (!channel.isOpen()) {
+      throw new ClosedChannelException(); // After a failed call, the spare file can be the log.
+    }
+    channel.close();
+    Path spareFile = getSparePath(file);
+    if (Files.exists(spareFile)) {
+      Files.move(spareFile, getTemporaryPath(file), StandardCopyOption.ATOMIC_MOVE);
+    }
+    AppendLog next = writeFile(file, records, this::linkSpareFile);
+    next.ownsSpareFile = true;
+    return next;
+  }
+
+  private void linkSpareFile() {
     try {
-      AppendLog log = new AppendLog(file, channel, 0);
+      if (fileSize <= MAX_SPARE_BYTES) {
+        Files.createLink(getSparePath(file), file);
+      }
+    } catch (IOException | UnsupportedOperationException _) {
+      // Not every file system has hard links. The next replacement then creates a file.
+    }
+  }
+
+  private static Path getSparePath(Path file) {
+    return file.resolveSibling(file.getFileName() + ".spare.tmp");
+  }
+
+  private static Path getTemporaryPath(Path file) {
+    return file.resolveSibling(file.getFileName() + ".tmp");
+  }
+
+  private static AppendLog writeFile(
+      Path file, Iterable<? extends Encodable> records, Runnable beforeRename) throws IOException {
+    Path temporaryFile = getTemporaryPath(file);
+    FileChannel channel = openChannel(temporaryFile, StandardOpenOption.CREATE);
+    try {
+      AppendLog log = new AppendLog(file, channel, channel.size());
       log.writeInitialRecords(records);
       channel.force(true);
+      beforeRename.run();
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
       DurableFiles.syncParent(file);
       return log;
@@ -83,7 +131,23 @@ public final class AppendLog implements Closeable {
    */
   public static AppendLog reuse(Path file) throws IOException {
     long fileSize = Files.size(file);
-    return new AppendLog(file, FileChannel.open(file, StandardOpenOption.WRITE), fileSize);
+    return new AppendLog(file, openChannel(file, StandardOpenOption.WRITE), fileSize);
+  }
+
+  /**
+   * Bypasses the page cache if the file system can. Nothing reads these pages, and a write to one
+   * would make Linux copy it and mark its whole folio as dirty (journal/bytes-per-decision.md).
+   */
+  private static FileChannel openChannel(Path file, OpenOption option) throws IOException {
+    try {
+      if (PAGE_BYTES % Files.getFileStore(DurableFiles.getParent(file)).getBlockSize() == 0) {
+        return FileChannel.open(
+            file, option, StandardOpenOption.WRITE, PageReader.getDirectOption());
+      }
+    } catch (IOException | UnsupportedOperationException _) {
+      // Any other cause than O_DIRECT makes the next attempt fail too.
+    }
+    return FileChannel.open(file, option, StandardOpenOption.WRITE);
   }
 
   /** Returns a record that consists of {@code bytes}. */
@@ -134,7 +198,7 @@ public final class AppendLog implements Closeable {
     }
     // Only the last append can pass for a torn one, so that one is empty.
     writePages(ByteBuffer.allocate(0));
-    fileSize = getByteCount();
+    fileSize = Math.max(fileSize, getByteCount());
   }
 
   private static void addRecord(ByteWriter payload, Encodable record) {
@@ -181,5 +245,8 @@ public final class AppendLog implements Closeable {
   @Override
   public void close() throws IOException {
     channel.close();
+    if (ownsSpareFile) {
+      Files.deleteIfExists(getSparePath(file));
+    }
   }
 }

@@ -135,7 +135,7 @@ public final class PageReader implements Closeable {
   }
 
   /** The JDK exports this option, but javac answers its name with a warning that has no key. */
-  private static OpenOption getDirectOption() {
+  static OpenOption getDirectOption() {
     try {
       return (OpenOption)
           Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);

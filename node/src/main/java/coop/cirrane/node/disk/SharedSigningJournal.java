@@ -39,8 +39,10 @@ import org.slf4j.LoggerFactory;
 public final class SharedSigningJournal implements BallotJournal, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(SharedSigningJournal.class);
 
-  /** The appends between two compactions: 2,048 syncs, or about a minute under load. */
-  static final long MAX_APPENDED_BYTES = 16 << 20;
+  /** A compaction follows 256 syncs, plus this multiple of what the last one wrote. */
+  static final long MIN_APPENDED_BYTES = 2 << 20;
+
+  private static final int COMPACTION_FACTOR = 16;
 
   /** A record of this one byte voids the vote records before it. */
   private static final int VOTE_RESET_TAG = BallotJournalRecord.FIRST_TAG - 1;
@@ -161,14 +163,15 @@ public final class SharedSigningJournal implements BallotJournal, Closeable {
 
   @Override
   public boolean isCompactionDue() {
-    return log == null || log.getByteCount() - compactedByteCount >= MAX_APPENDED_BYTES;
+    return log == null
+        || log.getByteCount() >= MIN_APPENDED_BYTES + COMPACTION_FACTOR * compactedByteCount;
   }
 
   @Override
   public void replace(List<BallotJournalRecord> records) {
     try {
-      close();
-      log = AppendLog.create(file, Iterables.<Encodable>concat(voteRecords, records));
+      Iterable<Encodable> all = Iterables.concat(voteRecords, records);
+      log = log == null ? AppendLog.create(file, all) : log.replace(all);
       Files.deleteIfExists(LegacyJournal.getDoublewritePath(file));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot replace signing journal " + file, e);

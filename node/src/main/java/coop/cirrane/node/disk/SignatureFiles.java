@@ -2,6 +2,7 @@ package coop.cirrane.node.disk;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import coop.cirrane.core.codec.Encodable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +22,7 @@ public final class SignatureFiles implements AutoCloseable {
    * Most appends are a few hundred bytes, padded to two pages. A file is rewritten once it exceeds
    * this, plus four times its chunks.
    */
-  private static final int MAX_PADDING_BYTES = 8 << 20;
+  private static final int MAX_PADDING_BYTES = 1 << 20;
 
   private final Path previousFile;
   private final Path currentFile;
@@ -43,7 +44,10 @@ public final class SignatureFiles implements AutoCloseable {
     previousFile = convertFile(directory, "previous");
     currentFile = convertFile(directory, "current");
     pendingFile = convertFile(directory, "pending");
-    log = rewriteCurrentFile();
+    log =
+        Files.notExists(currentFile)
+            ? AppendLog.create(currentFile, List.of())
+            : rewriteCurrentFile(chunks -> AppendLog.create(currentFile, chunks));
     compactByteCount = log.getByteCount();
     unreadFiles.addAll(List.of(previousFile, pendingFile, currentFile));
     unreadFiles.removeIf(Files::notExists);
@@ -56,13 +60,13 @@ public final class SignatureFiles implements AutoCloseable {
     return file;
   }
 
-  private AppendLog rewriteCurrentFile() throws IOException {
-    if (Files.notExists(currentFile)) {
-      return AppendLog.create(currentFile, List.of());
-    }
+  private interface LogFactory {
+    AppendLog createLog(Iterable<Encodable> chunks) throws IOException;
+  }
+
+  private AppendLog rewriteCurrentFile(LogFactory factory) throws IOException {
     try (AppendLogReader stored = new AppendLogReader(currentFile)) {
-      return AppendLog.create(
-          currentFile, Iterables.transform(stored.asIterable(), AppendLog::toRecord));
+      return factory.createLog(Iterables.transform(stored.asIterable(), AppendLog::toRecord));
     }
   }
 
@@ -114,8 +118,7 @@ public final class SignatureFiles implements AutoCloseable {
     compactByteCount += unsyncedChunks.stream().mapToLong(chunk -> chunk.length).sum();
     unsyncedChunks.clear();
     if (log.getByteCount() > MAX_PADDING_BYTES + 4 * compactByteCount) {
-      log.close();
-      log = rewriteCurrentFile();
+      log = rewriteCurrentFile(log::replace);
       compactByteCount = log.getByteCount();
     }
   }

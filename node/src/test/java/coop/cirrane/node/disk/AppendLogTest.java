@@ -3,6 +3,7 @@ package coop.cirrane.node.disk;
 import static coop.cirrane.node.disk.PageReader.PAGE_BYTES;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -89,6 +91,33 @@ class AppendLogTest {
       assertEquals(byteCount, Arrays.mismatch(before, after));
       assertEquals(before.length, after.length);
     }
+  }
+
+  @Test
+  void aReplacementReusesAnEarlierFileWithoutItsRecords() throws IOException {
+    AppendLog log = AppendLog.create(file, encodeRecords(createRecords(100_000)));
+    List<Object> fileKeys = new ArrayList<>();
+    for (int count = 0; count < 4; count++) {
+      fileKeys.add(Files.readAttributes(file, BasicFileAttributes.class).fileKey());
+      List<ByteBuffer> expected = createRecords(9_000 >> count);
+      log = log.replace(encodeRecords(expected));
+      expected.addAll(createRecords(10));
+      log.append(encodeRecords(expected.subList(1, 2)));
+      assertEquals(expected, readRecords());
+      assertFalse(hasDamage());
+    }
+    log.close();
+    assertEquals(fileKeys.subList(0, 2), fileKeys.subList(2, 4));
+    assertEquals(List.of(file), MoreFiles.listFiles(directory));
+  }
+
+  /** A crash between the link and the rename leaves the log under both names. */
+  @Test
+  void aStartReusesNoSpareFileOfAnEarlierProcess() throws IOException {
+    AppendLog.create(file, encodeRecords(createRecords(10))).close();
+    Path spareFile = Files.createLink(directory.resolve("log.spare.tmp"), file);
+    AppendLog.create(file, List.of()).close();
+    assertFalse(Files.exists(spareFile));
   }
 
   @Test

@@ -123,7 +123,7 @@ class SharedSigningJournalTest {
     List<BallotJournalRecord> records =
         Collections.nCopies(100_000, new BallotJournalRecord.Voter(1));
     while (!journal.isCompactionDue()) {
-      assertTrue(Files.size(getFile()) < SharedSigningJournal.MAX_APPENDED_BYTES + (1 << 20));
+      assertTrue(Files.size(getFile()) < SharedSigningJournal.MIN_APPENDED_BYTES + (1 << 20));
       journal.append(records);
       journal.sync();
     }
