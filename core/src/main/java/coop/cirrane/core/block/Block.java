@@ -140,6 +140,11 @@ public final class Block implements Encodable {
     return new Block(header, bodyBytes, null);
   }
 
+  /** Requires a block that is known to be valid. Before rules version 4, it holds no inputs. */
+  public EncodedBody getEncodedBody() {
+    return new EncodedBody(bodyBytes);
+  }
+
   public int getBodyByteCount() {
     return bodyBytes.length;
   }
@@ -190,7 +195,7 @@ public final class Block implements Encodable {
     SoftReference<List<BodyPart>> reference = softParts;
     List<BodyPart> parts = reference == null ? null : reference.get();
     if (parts == null) {
-      parts = hasParts() ? PartsBody.decodeRecordParts(bodyBytes) : List.of();
+      return getEncodedBody().readRecords();
     }
     List<RangeRecord> records = new ArrayList<>();
     for (BodyPart part : parts) {

@@ -25,8 +25,9 @@ public sealed interface BodyPart extends Encodable {
 
   static BodyPart read(ByteReader reader) {
     return switch (reader.readTag(6)) {
-      case 0 -> new Proposals(reader.readList(Limits.MAX_BATCH_SIZE, SignedProposal::read));
-      case 1 -> Records.read(reader);
+      case Proposals.TAG ->
+          new Proposals(reader.readList(Limits.MAX_BATCH_SIZE, SignedProposal::read));
+      case Records.TAG -> Records.read(reader);
       case 2 ->
           new Withdrawals(
               reader.readList(Limits.MAX_WITHDRAWALS_PER_BLOCK, NumberedWithdrawal::read));
@@ -43,6 +44,8 @@ public sealed interface BodyPart extends Encodable {
 
   /** Proposals, which get the next proposal numbers. */
   record Proposals(List<SignedProposal> inputs) implements BodyPart {
+    static final int TAG = 0;
+
     public Proposals {
       inputs = copyInputs(inputs);
     }
@@ -50,12 +53,14 @@ public sealed interface BodyPart extends Encodable {
     @Override
     public void write(ByteWriter writer) {
       writer.ensureCapacity(inputs.stream().mapToInt(SignedProposal::byteCount).sum());
-      writer.writeByte(0).writeList(inputs);
+      writer.writeByte(TAG).writeList(inputs);
     }
   }
 
   /** Ballots. The encoding lists their distinct anchors once, in ascending order. */
   record Records(List<RangeRecord> inputs) implements BodyPart {
+    static final int TAG = 1;
+
     public Records {
       inputs = copyInputs(inputs);
     }
@@ -84,7 +89,7 @@ public sealed interface BodyPart extends Encodable {
     @Override
     public void write(ByteWriter writer) {
       List<Anchor> anchors = listAnchors();
-      writer.writeByte(1).writeList(anchors).writeCount(inputs.size());
+      writer.writeByte(TAG).writeList(anchors).writeCount(inputs.size());
       for (RangeRecord record : inputs) {
         writer
             .writeCount(Collections.binarySearch(anchors, record.anchor()))

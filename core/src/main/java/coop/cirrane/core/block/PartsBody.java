@@ -10,7 +10,7 @@ import coop.cirrane.core.codec.Domain;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.function.Consumer;
 
 /**
  * The body of a block from rules version 4 on: a marker, then each part with its length. Its hash
@@ -28,8 +28,6 @@ public final class PartsBody {
       new ByteWriter().writeCount(Limits.MAX_BATCH_SIZE + 2).toBytes();
 
   private static final byte[] EMPTY = BlockBody.EMPTY.encode();
-
-  private static final int RECORDS_TAG = 1;
 
   private PartsBody() {}
 
@@ -55,15 +53,6 @@ public final class PartsBody {
     if (Arrays.equals(bodyBytes, EMPTY)) {
       return List.of();
     }
-    return decodeParts(bodyBytes, _ -> true);
-  }
-
-  /** Skips the other parts, whose proposals would each be hashed. */
-  static List<BodyPart> decodeRecordParts(byte[] bodyBytes) {
-    return decodeParts(bodyBytes, tag -> tag == RECORDS_TAG);
-  }
-
-  private static List<BodyPart> decodeParts(byte[] bodyBytes, IntPredicate isSelectedTag) {
     return ByteReader.decode(
         bodyBytes,
         reader -> {
@@ -72,16 +61,30 @@ public final class PartsBody {
           List<BodyPart> parts = new ArrayList<>();
           while (reader.hasRemaining()) {
             int endOffset = readPartLength(reader, parts.size()) + reader.getOffset();
-            if (isSelectedTag.test(reader.peekByte())) {
-              parts.add(BodyPart.read(reader));
-            } else {
-              reader.skipFixed(endOffset - reader.getOffset());
-            }
+            parts.add(BodyPart.read(reader));
             checkArgument(
                 reader.getOffset() == endOffset, "part %s has a wrong length", parts.size() - 1);
           }
           return List.copyOf(parts);
         });
+  }
+
+  /** Passes a reader at the inputs of each part with {@code tag}, which must all be consumed. */
+  static void visitParts(byte[] bodyBytes, int tag, Consumer<ByteReader> visitor) {
+    if (!hasMarker(bodyBytes)) {
+      return;
+    }
+    ByteReader reader = new ByteReader(bodyBytes);
+    reader.skipFixed(MARKER.length);
+    for (int partIndex = 0; reader.hasRemaining(); partIndex++) {
+      int endOffset = readPartLength(reader, partIndex) + reader.getOffset();
+      if (reader.readByte() == tag) {
+        visitor.accept(reader);
+        checkArgument(reader.getOffset() == endOffset, "part %s has a wrong length", partIndex);
+      } else {
+        reader.skipFixed(endOffset - reader.getOffset());
+      }
+    }
   }
 
   /** Requires {@link #hasMarker}. Throws {@code DecodingException} if a length is wrong. */

@@ -86,6 +86,33 @@ public final class RangeChoices implements Encodable {
     return new RangeChoices(firstWordIndex, wordOffsets, words, reader.copySince(startOffset));
   }
 
+  /** Selects the words of {@link #scanWords}. */
+  public interface WordFilter {
+    boolean needsWord(long wordIndex);
+
+    /** Follows {@link #needsWord} directly, if that has returned true. */
+    void addWord(long word);
+  }
+
+  /**
+   * Consumes an encoding, of which it decodes and checks only the words that {@code filter} needs.
+   * Returns the word count.
+   */
+  public static int scanWords(ByteReader reader, WordFilter filter) {
+    long wordIndex = reader.readLong() - 1;
+    int wordCount = reader.readCount(MAX_WORD_COUNT);
+    for (int index = 0; index < wordCount; index++) {
+      int item = reader.readCount(Integer.MAX_VALUE);
+      wordIndex += 1 + item / FORM_COUNT;
+      if (filter.needsWord(wordIndex)) {
+        filter.addWord(WordCodec.readWord(reader, item % FORM_COUNT));
+      } else {
+        reader.skipFixed(WordCodec.getByteCount(item % FORM_COUNT));
+      }
+    }
+    return wordCount;
+  }
+
   private static void checkWordIndex(long wordIndex) {
     checkArgument(
         wordIndex >= 0 && wordIndex <= ChoiceWords.getWordIndex(MAX_NUMBER),

@@ -1,33 +1,23 @@
 package coop.cirrane.core.receipt;
 
-import com.google.common.primitives.Longs;
 import coop.cirrane.core.range.ChoiceWords;
 import coop.cirrane.core.range.RangeRecord;
 import java.util.Arrays;
 import java.util.List;
-import java.util.SortedMap;
 import java.util.function.LongToIntFunction;
 import java.util.stream.LongStream;
 
-/** A set of proposal numbers, as the {@link ChoiceWords#getMark marks} of its words. Immutable. */
-public final class NumberSet {
+/** The {@link ChoiceWords words} of proposal numbers that some records hold. Immutable. */
+final class NumberSet {
   private static final int LOW_BITS_MASK = 4_095;
   private static final int ABSENT = -1;
   private static final int COLLISION = -2;
 
-  /** Ascending. A slot is an index of this array and the next. */
+  /** Ascending. A slot is an index of this array. */
   final long[] wordIndexes;
 
-  final long[] marks;
-
-  private NumberSet(long[] wordIndexes, long[] marks) {
+  private NumberSet(long[] wordIndexes) {
     this.wordIndexes = wordIndexes;
-    this.marks = marks;
-  }
-
-  public static NumberSet of(SortedMap<Long, Long> marksByWordIndex) {
-    return new NumberSet(
-        Longs.toArray(marksByWordIndex.keySet()), Longs.toArray(marksByWordIndex.values()));
   }
 
   /** Returns all numbers of the words that {@code records} hold. */
@@ -46,10 +36,7 @@ public final class NumberSet {
         }
       }
     }
-    long[] wordIndexes = indexes.build().sorted().distinct().toArray();
-    long[] marks = new long[wordIndexes.length];
-    Arrays.fill(marks, ChoiceWords.ALL_MARKS);
-    return new NumberSet(wordIndexes, marks);
+    return new NumberSet(indexes.build().sorted().distinct().toArray());
   }
 
   /** Returns a function from a word index to its slot here, or to a negative number. */

@@ -46,7 +46,7 @@ public final class RecordSelector {
       Iterable<RecordedBlock> blocks,
       boolean addsLateRecords) {
     PartialSelection selection = new PartialSelection(proposal, entry, opening, addsLateRecords);
-    selection.counter.addBlocks(blocks, proposal, selection.number);
+    selection.addBlocks(blocks);
     return selection.finishSelection();
   }
 
@@ -85,23 +85,30 @@ public final class RecordSelector {
       return !isPastDeadline && counter.needsBallots();
     }
 
+    /** Takes all ballots up to some block and up to the deadline, before any later block. */
+    public void addBallots(BallotList ballots) {
+      counter.addBallots(ballots);
+    }
+
+    /** Reads no more of {@code blocks}, which are in chain order, than it needs. */
+    public void addBlocks(Iterable<RecordedBlock> blocks) {
+      counter.addBlocks(blocks, proposal, number);
+    }
+
     /**
-     * Takes blocks in chain order, and returns about the memory of the records that it retains
-     * beyond {@code retainedIndexes}, to which it adds them.
+     * Takes the ballots of the next block, and returns about the memory of the records that it
+     * retains beyond {@code retainedIndexes}, to which it adds them.
      */
-    public long addBlock(RecordedBlock block, BitSet retainedIndexes) {
-      isPastDeadline = block.header().timestampMs() > proposal.proposal().deadlineMs();
-      if (!needsBallots()) {
-        return 0;
-      }
+    public long addBlock(BlockHeader header, BallotList ballots, BitSet retainedIndexes) {
+      isPastDeadline = header.timestampMs() > proposal.proposal().deadlineMs();
       int offset = counter.records.size();
-      counter.addBlock(block, number);
+      counter.addBallots(ballots);
       long byteCount = 0;
       for (; offset < counter.records.size(); offset++) {
         EncodedRecord record = counter.records.get(offset);
         if (!retainedIndexes.get(record.index)) {
           retainedIndexes.set(record.index);
-          byteCount += RecordedBlock.RECORD_OVERHEAD_BYTES + record.encoding.length;
+          byteCount += record.getByteCount();
         }
       }
       return byteCount;
@@ -240,30 +247,49 @@ public final class RecordSelector {
       int[] nodeIndexes = weights.getNodeIndexes(block.header().epoch());
       block.visitBallots(
           number,
-          (recordIndex, choice) -> {
-            addRecord(block, recordIndex, choice, nodeIndexes);
+          (record, choice) -> {
+            addRecord(record, choice, nodeIndexes);
             return needsBallots();
           });
     }
 
-    private void addRecord(RecordedBlock block, int recordIndex, Choice choice, int[] nodeIndexes) {
+    void addBallots(BallotList ballots) {
+      long epoch = -1;
+      int[] nodeIndexes = {};
+      for (int index = 0; index < ballots.size() && needsBallots(); index++) {
+        EncodedRecord record = ballots.getRecord(index);
+        if (record.epoch != epoch) {
+          epoch = record.epoch;
+          nodeIndexes = weights.getNodeIndexes(epoch);
+        }
+        addRecord(record, ballots.getChoice(index), nodeIndexes);
+      }
+    }
+
+    private void addRecord(EncodedRecord record, Choice choice, int[] nodeIndexes) {
       boolean isCounted = missingWeight > 0;
       int previousBlankCount = blankCount;
-      for (int signerIndex : block.getSignerIndexes(recordIndex)) {
-        int nodeIndex = nodeIndexes[signerIndex];
-        if (nodeIndex >= 0 && !hasBallot[nodeIndex]) {
-          hasBallot[nodeIndex] = true;
-          blankCount--;
-          if (isCounted) {
-            column.set(nodeIndex, choice);
-            missingWeight -= weights.snapshot.getWeight(nodeIndex);
-          } else {
-            lateColumn.set(nodeIndex, choice);
-          }
-        }
+      if (record.signerIndex >= 0) {
+        addBallot(nodeIndexes[record.signerIndex], choice, isCounted);
+      }
+      for (int signerIndex : record.signerIndexes) {
+        addBallot(nodeIndexes[signerIndex], choice, isCounted);
       }
       if (blankCount < previousBlankCount) {
-        (isCounted ? records : lateRecords).add(block.getRecord(recordIndex));
+        (isCounted ? records : lateRecords).add(record);
+      }
+    }
+
+    private void addBallot(int nodeIndex, Choice choice, boolean isCounted) {
+      if (nodeIndex >= 0 && !hasBallot[nodeIndex]) {
+        hasBallot[nodeIndex] = true;
+        blankCount--;
+        if (isCounted) {
+          column.set(nodeIndex, choice);
+          missingWeight -= weights.snapshot.getWeight(nodeIndex);
+        } else {
+          lateColumn.set(nodeIndex, choice);
+        }
       }
     }
   }

@@ -24,7 +24,11 @@ final class SharedTable {
   private SharedTable() {}
 
   static int getSize(RangeChoices choices) {
-    return 512 + choices.byteCount() + 12 * choices.wordCount();
+    return getRecordSize(choices.byteCount(), choices.wordCount());
+  }
+
+  static int getRecordSize(int choicesByteCount, int wordCount) {
+    return 512 + choicesByteCount + 12 * wordCount;
   }
 
   static int getSize(Snapshot snapshot) {

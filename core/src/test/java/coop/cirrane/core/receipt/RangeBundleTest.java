@@ -12,6 +12,9 @@ import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.BodyPart;
+import coop.cirrane.core.block.EncodedBody;
+import coop.cirrane.core.block.PartsBody;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.codec.Digest;
@@ -42,8 +45,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -415,7 +416,7 @@ class RangeBundleTest {
   }
 
   @Test
-  void theWordIndexFindsTheBallotsThatASearchFinds() {
+  void theWordIndexAndTheTrackerFindTheBallotsThatASearchFinds() {
     Random random = new Random(1);
     BlockHeader header = chain.commitBlock();
     List<RangeRecord> records = new ArrayList<>();
@@ -427,30 +428,47 @@ class RangeBundleTest {
           .forEach(item -> choices.put(numbers.get(item), Choice.values()[1 + random.nextInt(3)]));
       records.add(chain.signRecord(header, RangeChoices.of(choices), index));
     }
-    SortedMap<Long, Long> marks = new TreeMap<>();
-    Set<Long> selected = Set.copyOf(numbers.subList(0, 200));
-    selected.forEach(
-        number ->
-            marks.merge(ChoiceWords.getWordIndex(number), ChoiceWords.getMark(number), Long::sum));
+    BallotTracker tracker = new BallotTracker();
+    Map<Long, BallotList> listsByNumber = new HashMap<>();
+    for (long number : Set.copyOf(numbers)) {
+      // One list in four has a deadline before the block, and one is no longer tracked.
+      long deadlineMs = header.timestampMs() - (number % 4 == 0 ? 1 : 0);
+      listsByNumber.put(number, tracker.trackNumber(number, deadlineMs, 10));
+      if (number % 4 == 1) {
+        tracker.untrackNumber(number);
+      }
+    }
+    List<BodyPart> parts = Lists.transform(Lists.partition(records, 15), BodyPart.Records::new);
+    var _ =
+        tracker.addBlock(
+            header, chain.epoch().snapshot(), new EncodedBody(PartsBody.encode(parts)));
     var block = new RecordedBlock(header, chain.epoch().snapshot(), records);
-    var filtered =
-        new RecordedBlock(header, chain.epoch().snapshot(), records, NumberSet.of(marks));
     for (long number : Iterables.concat(numbers, List.of(0L, 1_000_031L, 1L << 40))) {
       assertEquals(
           Lists.transform(records, record -> record.choices().get(number)),
           listChoices(block, number));
-      assertEquals(
-          selected.contains(number)
-              ? listChoices(block, number)
-              : Collections.nCopies(40, Choice.BLANK),
-          listChoices(filtered, number));
     }
+    listsByNumber.forEach(
+        (number, ballots) -> {
+          Choice[] found = new Choice[40];
+          Arrays.fill(found, Choice.BLANK);
+          for (int index = 0; index < ballots.size(); index++) {
+            EncodedRecord record = ballots.getRecord(index);
+            assertEquals(records.get(record.index), record.decode().record());
+            assertEquals(
+                SharedTable.getSize(records.get(record.index).choices()), record.tableSize);
+            found[record.index] = ballots.getChoice(index);
+          }
+          assertEquals(
+              number % 4 < 2 ? Collections.nCopies(40, Choice.BLANK) : listChoices(block, number),
+              List.of(found));
+        });
   }
 
   private static List<Choice> listChoices(RecordedBlock block, long number) {
     Choice[] found = new Choice[40];
     Arrays.fill(found, Choice.BLANK);
-    block.visitBallots(number, (index, choice) -> (found[index] = choice) != Choice.BLANK);
+    block.visitBallots(number, (record, choice) -> (found[record.index] = choice) != Choice.BLANK);
     return List.of(found);
   }
 }

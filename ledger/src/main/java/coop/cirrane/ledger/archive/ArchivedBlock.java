@@ -8,6 +8,7 @@ import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.BodyPart;
+import coop.cirrane.core.block.EncodedBody;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.HeaderExtension;
@@ -311,6 +312,11 @@ public record ArchivedBlock(
   /** Decodes only the body of a valid encoding. */
   public static BlockBody readBody(byte[] encoding) {
     return BlockBody.read(skipToBody(encoding));
+  }
+
+  /** Copies the body out of a valid encoding of rules version 4 or later. */
+  public static EncodedBody readEncodedBody(byte[] encoding) {
+    return new EncodedBody(skipHeader(encoding).readBytes(Limits.MAX_BODY_BYTES));
   }
 
   private static ByteReader skipToBody(byte[] encoding) {

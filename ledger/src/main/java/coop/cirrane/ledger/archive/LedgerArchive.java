@@ -163,8 +163,11 @@ public interface LedgerArchive {
    * and a receipt reads the blocks without one from the disk.
    *
    * @param isSubscribed is asked about each of the block's proposals, before the call returns
+   * @param needsReceipt is asked likewise about each of its decisions. If it is false, the proposal
+   *     stays only briefly, for a subscriber that has so far only watched it.
    */
-  Runnable prepareReceipts(ExecutedBlock block, Predicate<Digest> isSubscribed);
+  Runnable prepareReceipts(
+      ExecutedBlock block, Predicate<Digest> isSubscribed, Predicate<Digest> needsReceipt);
 
   /**
    * Returns the receipt of a decision of any rules version, without late ballots. The parameters

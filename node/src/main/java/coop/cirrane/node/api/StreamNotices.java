@@ -69,6 +69,11 @@ final class StreamNotices implements Subscriptions.Subscriber {
   }
 
   @Override
+  public boolean needsReceipt() {
+    return false;
+  }
+
+  @Override
   public void onDecided(List<Entry> entries) {
     channel
         .eventLoop()

@@ -25,12 +25,17 @@ final class Subscriptions implements ReplicaListener {
   private static final int MAX_UNCOVERED_ENTRY_COUNT = 65_536;
 
   /** Bounds the blocks that wait for the background thread while a node catches up. */
-  private static final int MAX_QUEUED_BLOCK_COUNT = 32;
+  private static final int MAX_QUEUED_BLOCK_COUNT = 4_096;
 
   /** Receives events on any thread, the replica thread included, so it must not block. */
   interface Subscriber {
     /** Ends the subscriptions of these decisions. */
     void onDecided(List<Entry> entries);
+
+    /** Returns false if it only reports decisions. */
+    default boolean needsReceipt() {
+      return true;
+    }
 
     /** This node stopped forwarding the proposal. The subscription continues. */
     default void onDropped(Digest proposalId, Rejection rejection) {}
@@ -82,7 +87,8 @@ final class Subscriptions implements ReplicaListener {
   @Override
   public void onCommitted(ExecutedBlock block, Optional<Head> head) {
     if (!subscribersById.isEmpty() && queuedBlockCount.get() < MAX_QUEUED_BLOCK_COUNT) {
-      Runnable preparation = archive.prepareReceipts(block, subscribersById::containsKey);
+      Runnable preparation =
+          archive.prepareReceipts(block, subscribersById::containsKey, this::needsReceipt);
       queuedBlockCount.incrementAndGet();
       backgroundThread.execute(
           () -> {
@@ -105,6 +111,11 @@ final class Subscriptions implements ReplicaListener {
     }
     notifiedLedgerSize = ledgerSize;
     uncoveredEntries.clear();
+  }
+
+  private boolean needsReceipt(Digest proposalId) {
+    List<Subscriber> subscribers = subscribersById.get(proposalId);
+    return subscribers != null && subscribers.stream().anyMatch(Subscriber::needsReceipt);
   }
 
   private void notifySubscribers(List<Entry> entries) {

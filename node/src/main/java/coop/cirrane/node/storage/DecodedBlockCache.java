@@ -6,19 +6,20 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.EncodedBody;
 import coop.cirrane.core.merkle.MerkleTree;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.ChainSource;
-import coop.cirrane.core.receipt.NumberSet;
 import coop.cirrane.core.receipt.RecordedBlock;
 import coop.cirrane.ledger.archive.ArchivedBlock;
+import coop.cirrane.ledger.archive.DamagedBlockException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * Keeps the batches and the records that were last read from stored blocks of rules version 4, and
@@ -40,6 +41,7 @@ final class DecodedBlockCache {
   }
 
   private final DiskLedgerStore store;
+  private final LongAdder bodyReadCount = new LongAdder();
   private final Cache<Long, RecordedBlock> recordsByHeight =
       createCache(MAX_RECORD_BYTES, RecordedBlock::getByteCount);
   private final Cache<Long, Batch> batchesByHeight =
@@ -57,7 +59,6 @@ final class DecodedBlockCache {
         .maximumWeight(maxByteCount)
         .expireAfterAccess(Duration.ofSeconds(10))
         .<Long, T>weigher((_, value) -> getByteCount.applyAsInt(value))
-        .recordStats()
         .build();
   }
 
@@ -75,66 +76,70 @@ final class DecodedBlockCache {
   }
 
   /** Throws {@link HistoryUnavailableException} if the block is not held, or is damaged. */
+  EncodedBody readEncodedBody(long height) {
+    if (!store.getManifest().holdsBlock(height)) {
+      throw EntryReader.createMissingBlockError(height);
+    }
+    bodyReadCount.increment();
+    BlockCache blocks = store.getBlocks();
+    return blocks
+        .findRecent(height)
+        .map(archived -> archived.block().getEncodedBody())
+        .or(
+            () ->
+                Optional.ofNullable(blocks.readRecord(height)).map(ArchivedBlock::readEncodedBody))
+        .orElseThrow(() -> new DamagedBlockException(height));
+  }
+
+  /** Throws like {@link #readEncodedBody}. */
   Batch getBatch(long height) {
     return getValue(
         batchesByHeight,
         height,
-        archived -> {
-          List<SignedProposal> proposals = new ArrayList<>(archived.carriedProposals());
-          proposals.addAll(archived.block().listProposals());
+        () -> {
+          BlockHeader header = getHeader(height);
+          List<SignedProposal> proposals =
+              header.extension().isPresent()
+                  ? readEncodedBody(height).readProposals()
+                  : listLegacyProposals(new EntryReader(store).getBlock(height));
           return new Batch(
-              archived.header(),
+              header,
               proposals,
               Suppliers.memoize(
                   () -> new MerkleTree(Lists.transform(proposals, SignedProposal::id))));
         });
   }
 
-  /** Throws like {@link #getBatch}. */
+  private static List<SignedProposal> listLegacyProposals(ArchivedBlock archived) {
+    return Stream.concat(
+            archived.carriedProposals().stream(), archived.block().listProposals().stream())
+        .toList();
+  }
+
+  /** Throws like {@link #readEncodedBody}. */
   RecordedBlock getRecords(long height, ChainSource source) {
     return getValue(
         recordsByHeight,
         height,
-        archived ->
-            new RecordedBlock(
-                archived.header(),
-                source.getSnapshot(archived.header().epoch()),
-                archived.listRecords()));
+        () -> {
+          BlockHeader header = getHeader(height);
+          return new RecordedBlock(
+              header, source.getSnapshot(header.epoch()), readEncodedBody(height).readRecords());
+        });
   }
 
-  /**
-   * Like {@link #getRecords}, for a block that is read once: it indexes only {@code numbers}, and
-   * does not add the result to the cache.
-   */
-  RecordedBlock readRecords(long height, ChainSource source, NumberSet numbers) {
-    RecordedBlock cached = findValue(recordsByHeight, height);
-    if (cached != null) {
-      return cached;
-    }
-    ArchivedBlock archived = new EntryReader(store).getBlock(height);
-    BlockHeader header = archived.header();
-    addHeader(header);
-    return new RecordedBlock(
-        header, source.getSnapshot(header.epoch()), archived.listRecords(), numbers);
-  }
-
-  private <T> @Nullable T findValue(Cache<Long, T> cache, long height) {
-    return store.getManifest().holdsBlock(height) ? cache.getIfPresent(height) : null;
-  }
-
-  private <T> T getValue(Cache<Long, T> cache, long height, Function<ArchivedBlock, T> decode) {
-    T value = findValue(cache, height);
+  private <T> T getValue(Cache<Long, T> cache, long height, Supplier<T> decode) {
+    T value = store.getManifest().holdsBlock(height) ? cache.getIfPresent(height) : null;
     if (value == null) {
-      ArchivedBlock archived = new EntryReader(store).getBlock(height);
-      addHeader(archived.header());
-      value = decode.apply(archived);
+      value = decode.get();
       cache.put(height, value);
     }
     return value;
   }
 
-  long getMissCount() {
-    return recordsByHeight.stats().missCount() + batchesByHeight.stats().missCount();
+  /** Returns how often the body of a block of rules version 4 has been read. */
+  long getBodyReadCount() {
+    return bodyReadCount.sum();
   }
 
   void removeExpiredBlocks() {

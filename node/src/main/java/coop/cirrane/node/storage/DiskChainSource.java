@@ -4,6 +4,7 @@ import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.merkle.MerkleNodeSource;
+import coop.cirrane.core.merkle.MerkleTree;
 import coop.cirrane.core.receipt.ChainSource;
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
@@ -51,9 +52,9 @@ record DiskChainSource(DiskLedgerStore store, Ledger ledger) implements ChainSou
 
   @Override
   public MerkleNodeSource getBatchTree(BlockHeader opening) {
-    PreparedBlocks.Batch prepared = store.getPreparedBlocks().findBatch(opening.height());
+    MerkleTree prepared = store.getPreparedReceipts().findBatchTree(opening.height());
     return prepared != null
-        ? prepared.tree
+        ? prepared
         : store.getDecodedBlocks().getBatch(opening.height()).tree().get();
   }
 

@@ -50,6 +50,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -57,10 +58,14 @@ import java.util.stream.LongStream;
 
 /** Builds the answers of {@link LedgerArchive} from a {@link DiskLedgerStore}. */
 final class DiskLedgerArchive implements LedgerArchive {
+  /** The decoded blocks that tasks of {@link #prepareReceipts} hold. Later tasks read their own. */
+  private static final int MAX_QUEUED_BLOCK_COUNT = 8;
+
   private static final long MAX_BUNDLE_BALLOT_BYTES = 4 << 20;
 
   private static final ScratchWriter PROOF_BUFFER = new ScratchWriter();
 
+  private final AtomicInteger queuedBlockCount = new AtomicInteger();
   private final DiskLedgerStore store;
   private final Ledger ledger;
   private final BallotReader ballotReader;
@@ -357,7 +362,9 @@ final class DiskLedgerArchive implements LedgerArchive {
       List<Long> legacyIndexes =
           ledgerIndexes.stream()
               .takeWhile(
-                  index -> !hasCount(getDecisionEntry(reader, index, head.header().ledgerSize())))
+                  index ->
+                      store.getPreparedReceipts().findDecided(index) == null
+                          && !hasCount(getDecisionEntry(reader, index, head.header().ledgerSize())))
               .toList();
       if (legacyIndexes.isEmpty()) {
         return rangeStream.writeBundle(ledgerIndexes, followingDecisions, head, knownEpoch);
@@ -436,7 +443,8 @@ final class DiskLedgerArchive implements LedgerArchive {
   }
 
   @Override
-  public Runnable prepareReceipts(ExecutedBlock executed, Predicate<Digest> isSubscribed) {
+  public Runnable prepareReceipts(
+      ExecutedBlock executed, Predicate<Digest> isSubscribed, Predicate<Digest> needsReceipt) {
     Block block = executed.block();
     if (block.header().extension().isEmpty()) {
       return () -> {};
@@ -446,10 +454,37 @@ final class DiskLedgerArchive implements LedgerArchive {
     for (int position = 0; position < proposals.size(); position++) {
       positions.set(position, isSubscribed.test(proposals.get(position).id()));
     }
+    List<Entry> entries = executed.entries();
+    BitSet awaitedEntries = new BitSet();
+    for (int offset = 0; offset < entries.size(); offset++) {
+      awaitedEntries.set(
+          offset,
+          entries.get(offset).content() instanceof Entry.Decision decision
+              && needsReceipt.test(decision.proposalId()));
+    }
+    var demand = new PreparedReceipts.Demand(positions, awaitedEntries);
     // The task must not keep the block's state alive.
     Snapshot snapshot = executed.epoch().snapshot();
-    List<Entry> entries = executed.entries();
-    return () -> store.getPreparedBlocks().addBlock(block, snapshot, entries, positions);
+    long height = block.header().height();
+    if (queuedBlockCount.get() >= MAX_QUEUED_BLOCK_COUNT) {
+      return () -> prepareStoredBlock(height, snapshot, demand);
+    }
+    queuedBlockCount.incrementAndGet();
+    return () -> {
+      queuedBlockCount.decrementAndGet();
+      store.getPreparedReceipts().addBlock(block, snapshot, entries, demand);
+    };
+  }
+
+  private void prepareStoredBlock(long height, Snapshot snapshot, PreparedReceipts.Demand demand) {
+    PreparedReceipts prepared = store.getPreparedReceipts();
+    if (prepared.isTracking() || !demand.subscribedPositions().isEmpty()) {
+      store
+          .findArchivedBlock(height)
+          .ifPresent(
+              archived ->
+                  prepared.addBlock(archived.block(), snapshot, archived.entries(), demand));
+    }
   }
 
   void trimCaches() {
@@ -458,7 +493,7 @@ final class DiskLedgerArchive implements LedgerArchive {
     store.getDecodedBlocks().removeExpiredBlocks();
     findLatestHead()
         .ifPresent(
-            head -> store.getPreparedBlocks().removeUnusedBlocks(head.header().timestampMs()));
+            head -> store.getPreparedReceipts().removeUnusedProposals(head.header().timestampMs()));
   }
 
   private BatchProofs getBatchProofs(EntryReader reader, Digest openingHash) {

@@ -61,7 +61,7 @@ public final class DiskLedgerStore implements LedgerStore {
   private final MerkleNodeCache headerLogNodes = new MerkleNodeCache();
   private final RecordIndex recordIndex;
   private final DecodedBlockCache decodedBlocks = new DecodedBlockCache(this);
-  private final PreparedBlocks preparedBlocks = new PreparedBlocks();
+  private final PreparedReceipts preparedReceipts = new PreparedReceipts();
   private final BlockIndexer tipIndexer = new BlockIndexer();
   private final BlockIndexer backfillIndexer = new BlockIndexer();
   private final SegmentLog.Appender tipAppender;
@@ -547,8 +547,8 @@ public final class DiskLedgerStore implements LedgerStore {
     return decodedBlocks;
   }
 
-  PreparedBlocks getPreparedBlocks() {
-    return preparedBlocks;
+  PreparedReceipts getPreparedReceipts() {
+    return preparedReceipts;
   }
 
   /** Throws the failure of an earlier write, if there was one. */

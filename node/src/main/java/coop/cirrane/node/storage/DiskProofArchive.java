@@ -65,7 +65,7 @@ final class DiskProofArchive implements ProofArchive {
     checkKnownEpoch(knownEpoch);
     RecordSelection selection = selectRecords(ledgerIndex, head, addsLateRecords);
     RangeReceipt receipt = assembler.createReceipt(selection, head, knownEpoch);
-    store.getPreparedBlocks().markServed(selection.decision());
+    store.getPreparedReceipts().markServed(selection.decision());
     return receipt;
   }
 

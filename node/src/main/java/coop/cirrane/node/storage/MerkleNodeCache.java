@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A direct-mapped cache of Merkle nodes that creates no long-lived objects. Thread-safe. */
 final class MerkleNodeCache {
-  private static final int LEAF_SLOT_COUNT = 8_192;
+  /** Covers the backlog that a pause of 30 s leaves at the peak, with 5 MB. */
+  private static final int LEAF_SLOT_COUNT = 65_536;
+
   private static final int MIN_SLOT_COUNT = 16;
 
   /** A slot holds the node's index plus one, then the four words of its hash. */

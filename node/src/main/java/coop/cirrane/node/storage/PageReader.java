@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
-import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.evidence.EpochRecord;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -15,6 +14,7 @@ import coop.cirrane.core.receipt.RecordSelection;
 import coop.cirrane.core.receipt.RecordSelector;
 import coop.cirrane.core.receipt.RecordedBlock;
 import coop.cirrane.node.storage.RecordIndex.Opening;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -51,51 +51,68 @@ final class PageReader {
   }
 
   /**
-   * A decided proposal, with the heights of the blocks that voted on its page.
+   * A selection that has the prepared ballots of its proposal, if there are any.
    *
-   * @param prepared its batch, if the proposal was subscribed
+   * @param heights of the further blocks that voted on its page
    */
   record DecisionSource(
-      SignedProposal proposal,
-      BlockHeader opening,
-      Iterator<Long> heights,
-      PreparedBlocks.@Nullable Batch prepared) {}
+      SignedProposal proposal, RecordSelector.PartialSelection selection, Iterator<Long> heights) {}
 
-  DecisionSource locateDecision(Entry entry, boolean addsLateRecords) {
+  DecisionSource locateDecision(RecordSelector selector, Entry entry) {
+    long number = getNumber(entry);
+    PreparedReceipts.Prepared prepared = store.getPreparedReceipts().findProposal(number);
+    if (prepared == null) {
+      DecodedBlockCache.Batch batch = getBatch(number);
+      SignedProposal proposal = getProposal(batch, entry);
+      return new DecisionSource(
+          proposal,
+          selector.startSelection(proposal, entry, batch.header()),
+          iterateHeights(getPage(number), proposal));
+    }
+    RecordSelector.PartialSelection selection =
+        selector.startSelection(prepared.proposal(), entry, prepared.opening());
+    selection.addBallots(prepared.ballots());
+    return new DecisionSource(
+        prepared.proposal(),
+        selection,
+        selection.needsBallots()
+            ? Iterators.filter(
+                iterateHeights(getPage(number), prepared.proposal()),
+                height -> height > prepared.lastHeight())
+            : Collections.emptyIterator());
+  }
+
+  RecordSelection selectRecords(RecordSelector selector, Entry entry, boolean addsLateRecords) {
+    if (!addsLateRecords) {
+      DecisionSource located = locateDecision(selector, entry);
+      located.selection.addBlocks(() -> Iterators.transform(located.heights, this::getRecords));
+      return located.selection.finishSelection();
+    }
+    long number = getNumber(entry);
+    DecodedBlockCache.Batch batch = getBatch(number);
+    SignedProposal proposal = getProposal(batch, entry);
+    return selector.selectRecords(
+        proposal,
+        entry,
+        batch.header(),
+        () -> Iterators.transform(iterateHeights(getPage(number), proposal), this::retainRecords),
+        true);
+  }
+
+  private static long getNumber(Entry entry) {
     checkArgument(
         entry.content() instanceof Entry.Decision decision && decision.count().isPresent(),
         "entry %s is not a decision of rules version 4",
         entry.index());
-    Entry.Decision decision = (Entry.Decision) entry.content();
-    PageBlocks page = getPage(decision.count().orElseThrow().proposalNumber());
-    PreparedBlocks.Batch prepared =
-        addsLateRecords ? null : store.getPreparedBlocks().findBatch(page.opening.height());
-    SignedProposal subscribed =
-        prepared == null ? null : prepared.findProposal(decision.position());
-    if (prepared != null && subscribed != null) {
-      return new DecisionSource(
-          subscribed, prepared.header, iterateHeights(page, subscribed), prepared);
-    }
-    DecodedBlockCache.Batch batch = store.getDecodedBlocks().getBatch(page.opening.height());
-    SignedProposal proposal = batch.proposals().get(decision.position());
-    return new DecisionSource(proposal, batch.header(), iterateHeights(page, proposal), null);
+    return ((Entry.Decision) entry.content()).count().orElseThrow().proposalNumber();
   }
 
-  RecordSelection selectRecords(RecordSelector selector, Entry entry, boolean addsLateRecords) {
-    DecisionSource located = locateDecision(entry, addsLateRecords);
-    PreparedBlocks.Batch prepared = located.prepared;
-    return selector.selectRecords(
-        located.proposal,
-        entry,
-        located.opening,
-        () ->
-            Iterators.transform(
-                located.heights,
-                height ->
-                    prepared != null
-                        ? getPreparedRecords(height, prepared)
-                        : addsLateRecords ? retainRecords(height) : getRecords(height)),
-        addsLateRecords);
+  private DecodedBlockCache.Batch getBatch(long number) {
+    return store.getDecodedBlocks().getBatch(getPage(number).opening.height());
+  }
+
+  private static SignedProposal getProposal(DecodedBlockCache.Batch batch, Entry entry) {
+    return batch.proposals().get(((Entry.Decision) entry.content()).position());
   }
 
   OpenSelection selectOpenRecords(RecordSelector selector, long number, long weightEpoch) {
@@ -174,11 +191,6 @@ final class PageReader {
         return endOfData();
       }
     };
-  }
-
-  private RecordedBlock getPreparedRecords(long height, PreparedBlocks.Batch batch) {
-    RecordedBlock block = store.getPreparedBlocks().findRecords(height, batch);
-    return block != null ? block : getRecords(height);
   }
 
   /**

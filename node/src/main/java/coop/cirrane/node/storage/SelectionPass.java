@@ -1,29 +1,24 @@
 package coop.cirrane.node.storage;
 
-import com.google.common.base.Suppliers;
 import com.google.common.primitives.Ints;
+import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.entry.Entry;
-import coop.cirrane.core.range.ChoiceWords;
+import coop.cirrane.core.receipt.BallotList;
+import coop.cirrane.core.receipt.BallotTracker;
 import coop.cirrane.core.receipt.ChainSource;
-import coop.cirrane.core.receipt.NumberSet;
 import coop.cirrane.core.receipt.RecordSelection;
 import coop.cirrane.core.receipt.RecordSelector;
-import coop.cirrane.core.receipt.RecordedBlock;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.function.LongFunction;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects the records of many decisions in one pass over their blocks, in height order. So it
- * decodes a block at most once, however many blocks the ballots span. It holds the results until
- * they are taken. Not thread-safe. See journal/receipt-cost.md.
+ * Selects the records of many decisions in one pass over their blocks, in height order. So it scans
+ * a block at most once, however many blocks the ballots span. It holds the results until they are
+ * taken. Not thread-safe. See journal/receipt-cost.md.
  */
 final class SelectionPass {
   /** Past this size, a pass omits its last decisions. */
@@ -33,22 +28,30 @@ final class SelectionPass {
   private static final long NO_HEIGHT = Long.MAX_VALUE;
 
   private final Map<Long, RecordSelection> selectionsByIndex = new HashMap<>();
+  private final BallotTracker tracker = new BallotTracker();
   private long byteCount;
 
   /** A record is charged to the first cursor that retains it, so the last one can be removed. */
-  private static final class Cursor {
+  private final class Cursor {
     final Entry entry;
     final Entry.Decision decision;
     final PageReader.DecisionSource located;
     final RecordSelector.PartialSelection selection;
+    final long number;
+
+    /** Those of the present block. */
+    final BallotList ballots;
+
     long nextHeight;
     long byteCount;
 
-    Cursor(Entry entry, PageReader.DecisionSource located, RecordSelector selector) {
+    Cursor(Entry entry, PageReader.DecisionSource located) {
       this.entry = entry;
       this.located = located;
       decision = (Entry.Decision) entry.content();
-      selection = selector.startSelection(located.proposal(), entry, located.opening());
+      selection = located.selection();
+      number = decision.count().orElseThrow().proposalNumber();
+      ballots = tracker.trackNumber(number, located.proposal().proposal().deadlineMs(), 0);
       advanceHeight();
     }
 
@@ -57,43 +60,46 @@ final class SelectionPass {
           selection.needsBallots() && located.heights().hasNext()
               ? located.heights().next()
               : NO_HEIGHT;
+      if (nextHeight == NO_HEIGHT) {
+        tracker.untrackNumber(number);
+      }
     }
   }
 
   /**
-   * @param decisions by descending priority. The result holds at least the first.
-   * @param cachesBlocks whether later passes are likely to need the same blocks
+   * @param decisions distinct, by descending priority. The result holds at least the first.
    */
   SelectionPass(
       DiskLedgerStore store,
       ChainSource source,
       RecordSelector selector,
       long lastHeight,
-      List<Entry> decisions,
-      boolean cachesBlocks) {
+      List<Entry> decisions) {
     PageReader pages = new PageReader(store, source, lastHeight);
     List<Cursor> cursors = new ArrayList<>();
     for (int offset = 0; offset < decisions.size() && byteCount < MAX_BYTE_COUNT / 2; offset++) {
       Entry entry = decisions.get(offset);
-      Cursor cursor = new Cursor(entry, pages.locateDecision(entry, false), selector);
+      Cursor cursor = new Cursor(entry, pages.locateDecision(selector, entry));
       int nodeCount =
           source.getSnapshot(cursor.decision.count().orElseThrow().weightEpoch()).nodeCount();
       addByteCount(cursor, cursor.located.proposal().byteCount() + BYTES_PER_NODE * nodeCount);
       cursors.add(cursor);
     }
 
-    DecodedBlockCache cache = store.getDecodedBlocks();
-    Supplier<NumberSet> numbers = Suppliers.memoize(() -> collectNumbers(cursors));
-    LongFunction<RecordedBlock> readBlock =
-        height ->
-            cachesBlocks
-                ? cache.getRecords(height, source)
-                : cache.readRecords(height, source, numbers.get());
-    // No cursor is at height -1, so the first iteration only finds the lowest height.
-    for (long height = -1; height != NO_HEIGHT; ) {
-      height = addBlock(height, cursors, store.getPreparedBlocks(), readBlock);
+    for (long height = findNextHeight(cursors);
+        height != NO_HEIGHT;
+        height = findNextHeight(cursors)) {
+      BlockHeader header = source.getHeader(height);
+      var _ =
+          tracker.addBlock(
+              header,
+              source.getSnapshot(header.epoch()),
+              store.getDecodedBlocks().readEncodedBody(height));
+      addBallots(header, cursors);
       while (byteCount > MAX_BYTE_COUNT && cursors.size() > 1) {
-        byteCount -= cursors.removeLast().byteCount;
+        Cursor omitted = cursors.removeLast();
+        tracker.untrackNumber(omitted.number);
+        byteCount -= omitted.byteCount;
       }
     }
 
@@ -102,47 +108,25 @@ final class SelectionPass {
     }
   }
 
-  /** Advances the cursors that are at {@code height}, and returns the lowest next height. */
-  private long addBlock(
-      long height,
-      List<Cursor> cursors,
-      PreparedBlocks preparedBlocks,
-      LongFunction<RecordedBlock> readBlock) {
+  private static long findNextHeight(List<Cursor> cursors) {
+    return cursors.stream().mapToLong(cursor -> cursor.nextHeight).min().orElse(NO_HEIGHT);
+  }
+
+  /** Advances the cursors that are at the block which the tracker has just scanned. */
+  private void addBallots(BlockHeader header, List<Cursor> cursors) {
     BitSet retainedIndexes = new BitSet();
-    RecordedBlock decoded = null;
-    long nextHeight = NO_HEIGHT;
     for (Cursor cursor : cursors) {
-      if (cursor.nextHeight == height) {
-        PreparedBlocks.Batch batch = cursor.located.prepared();
-        RecordedBlock block =
-            decoded != null || batch == null ? decoded : preparedBlocks.findRecords(height, batch);
-        if (block == null) {
-          decoded = readBlock.apply(height);
-          block = decoded;
-        }
-        addByteCount(cursor, cursor.selection.addBlock(block, retainedIndexes));
+      if (cursor.nextHeight == header.height()) {
+        addByteCount(cursor, cursor.selection.addBlock(header, cursor.ballots, retainedIndexes));
         cursor.advanceHeight();
       }
-      nextHeight = Math.min(nextHeight, cursor.nextHeight);
+      cursor.ballots.clear();
     }
-    return nextHeight;
   }
 
   private void addByteCount(Cursor cursor, long addedByteCount) {
     cursor.byteCount += addedByteCount;
     byteCount += addedByteCount;
-  }
-
-  private static NumberSet collectNumbers(List<Cursor> cursors) {
-    SortedMap<Long, Long> marksByWordIndex = new TreeMap<>();
-    for (Cursor cursor : cursors) {
-      long number = cursor.decision.count().orElseThrow().proposalNumber();
-      marksByWordIndex.merge(
-          ChoiceWords.getWordIndex(number),
-          ChoiceWords.getMark(number),
-          (first, second) -> first | second);
-    }
-    return NumberSet.of(marksByWordIndex);
   }
 
   @Nullable RecordSelection takeSelection(long ledgerIndex) {

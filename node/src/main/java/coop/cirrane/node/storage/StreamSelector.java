@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.receipt.ChainSource;
@@ -13,11 +14,13 @@ import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -73,7 +76,7 @@ final class StreamSelector {
                 .peek(taken::add)
                 .iterator());
     // The bundle needs a batch's tree after the selection.
-    taken.forEach(selection -> store.getPreparedBlocks().markServed(selection.decision()));
+    taken.forEach(selection -> store.getPreparedReceipts().markServed(selection.decision()));
     passes.values().removeIf(SelectionPass::isEmpty);
     unsentPasses.putAll(passes);
     return bundle;
@@ -85,6 +88,14 @@ final class StreamSelector {
       NavigableSet<Long> remainingIndexes,
       List<Entry> followingDecisions,
       Head head) {
+    PreparedReceipts.Prepared prepared = store.getPreparedReceipts().findDecided(ledgerIndex);
+    if (prepared != null && ledgerIndex < head.header().ledgerSize()) {
+      RecordSelector.PartialSelection complete =
+          selector.startSelection(
+              prepared.proposal(), requireNonNull(prepared.decision()), prepared.opening());
+      complete.addBallots(prepared.ballots());
+      return complete.finishSelection();
+    }
     RecordSelection selection = null;
     for (SelectionPass pass : passes.values()) {
       RecordSelection taken = pass.takeSelection(ledgerIndex);
@@ -95,7 +106,7 @@ final class StreamSelector {
     }
     EntryReader reader = new EntryReader(store);
     List<Entry> decisions =
-        Stream.concat(Stream.of(ledgerIndex), remainingIndexes.stream())
+        Stream.concat(Stream.of(ledgerIndex), remainingIndexes.stream().filter(this::needsBlocks))
             .map(index -> DiskProofArchive.getEntry(reader, index, head))
             .toList();
     Object key = followingDecisions.isEmpty() ? bundleKey : backlogKey;
@@ -105,23 +116,31 @@ final class StreamSelector {
     return requireNonNull(pass.takeSelection(ledgerIndex));
   }
 
+  private boolean needsBlocks(long ledgerIndex) {
+    return store.getPreparedReceipts().findDecided(ledgerIndex) == null;
+  }
+
   private SelectionPass runPass(List<Entry> decisions, List<Entry> followingDecisions, Head head) {
     long lastHeight = head.header().height();
     if (!followingDecisions.isEmpty()) {
+      // A client that subscribes again can have one decision in the queue twice.
+      Set<Long> indexes = new HashSet<>(Lists.transform(decisions, Entry::index));
       List<Entry> allDecisions = new ArrayList<>(decisions);
       for (Entry entry : followingDecisions) {
         if (entry.index() < head.header().ledgerSize()
+            && needsBlocks(entry.index())
             && entry.content() instanceof Entry.Decision decision
-            && decision.count().isPresent()) {
+            && decision.count().isPresent()
+            && indexes.add(entry.index())) {
           allDecisions.add(entry);
         }
       }
       try {
-        return new SelectionPass(store, source, selector, lastHeight, allDecisions, false);
+        return new SelectionPass(store, source, selector, lastHeight, allDecisions);
       } catch (HistoryUnavailableException _) {
         // A block that only followingDecisions need must not fail this bundle.
       }
     }
-    return new SelectionPass(store, source, selector, lastHeight, decisions, true);
+    return new SelectionPass(store, source, selector, lastHeight, decisions);
   }
 }

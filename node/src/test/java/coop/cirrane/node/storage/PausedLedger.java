@@ -44,14 +44,14 @@ final class PausedLedger {
   enum Delivery {
     /** Every block. It sends the waiting proposals' receipts after the last block. */
     SUBSCRIBED,
-    /** Half of the blocks, as if its queue were full. It sends all after the last block. */
+    /** Every block, but only after the last one. It then sends all receipts. */
     CATCHING_UP,
     /** No block. It sends only the waiting proposals' receipts. */
     RESUBSCRIBED
   }
 
   /** The cost of the receipts that were sent after the last block. */
-  record Cost(int receiptCount, long decodingCount, long cpuTimeNs, long preparedByteCount) {}
+  record Cost(int receiptCount, long readCount, long cpuTimeNs, long preparedByteCount) {}
 
   private final TestNetwork network =
       new TestNetwork(
@@ -93,12 +93,14 @@ final class PausedLedger {
       Ledger ledger = storage.getLedger();
       Connection connection = new Connection(storage);
       List<Entry> backlog = new ArrayList<>();
+      List<Runnable> preparations = new ArrayList<>();
       for (int index = 0; index < blocks.size(); index++) {
         ExecutedBlock executed = ledger.execute(ledger.getFinalizedState(), blocks.get(index));
         ledger.commit(executed, Optional.of(heads.get(index)));
-        if (delivery == Delivery.SUBSCRIBED
-            || (delivery == Delivery.CATCHING_UP && index % 64 < 32)) {
-          storage.getArchive().prepareReceipts(executed, isSelected).run();
+        if (delivery == Delivery.SUBSCRIBED) {
+          storage.getArchive().prepareReceipts(executed, isSelected, isSelected).run();
+        } else if (delivery == Delivery.CATCHING_UP) {
+          preparations.add(storage.getArchive().prepareReceipts(executed, isSelected, isSelected));
         }
         List<Entry> prompt = new ArrayList<>();
         for (Entry entry : executed.entries()) {
@@ -112,13 +114,15 @@ final class PausedLedger {
         }
         connection.sendBundles(prompt, List.of());
       }
-      long preparedByteCount = storage.getStore().getPreparedBlocks().getByteCount();
-      long firstMissCount = storage.getStore().getDecodedBlocks().getMissCount();
-      connection.cpuTimeNs = 0;
+      long startNs = SyntheticLedger.getCpuTimeNs();
+      preparations.forEach(Runnable::run);
+      connection.cpuTimeNs = SyntheticLedger.getCpuTimeNs() - startNs;
+      long preparedByteCount = storage.getStore().getPreparedReceipts().getByteCount();
+      long firstMissCount = storage.getStore().getDecodedBlocks().getBodyReadCount();
       connection.sendBacklog(backlog);
       return new Cost(
           backlog.size(),
-          storage.getStore().getDecodedBlocks().getMissCount() - firstMissCount,
+          storage.getStore().getDecodedBlocks().getBodyReadCount() - firstMissCount,
           connection.cpuTimeNs,
           preparedByteCount);
     }

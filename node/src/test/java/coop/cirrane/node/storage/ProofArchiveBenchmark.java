@@ -134,7 +134,7 @@ class ProofArchiveBenchmark {
       for (int index = 0; index < blocks.size(); index++) {
         if (index == blocks.size() - MEASURED_BLOCK_COUNT) {
           prepareNs = writeNs = byteCount = receiptCount = 0;
-          firstMissCount = storage.getStore().getDecodedBlocks().getMissCount();
+          firstMissCount = storage.getStore().getDecodedBlocks().getBodyReadCount();
         }
         ExecutedBlock executed = ledger.execute(ledger.getFinalizedState(), blocks.get(index));
         ledger.commit(executed, Optional.of(heads.get(index)));
@@ -146,7 +146,7 @@ class ProofArchiveBenchmark {
         }
         long startNs = THREADS.getCurrentThreadCpuTime();
         if (isSubscribed) {
-          archive.prepareReceipts(executed, isSelected).run();
+          archive.prepareReceipts(executed, isSelected, isSelected).run();
         }
         prepareNs += THREADS.getCurrentThreadCpuTime() - startNs;
         while (!indexes.isEmpty()) {
@@ -160,14 +160,14 @@ class ProofArchiveBenchmark {
       assertTrue(receiptCount > 0);
       return String.format(
           Locale.ROOT,
-          "per receipt %.0f us and %d B; per block %.0f us to prepare, %.0f us to write, %.2f decodings; %d MB prepared",
+          "per receipt %.0f us and %d B; per block %.0f us to prepare, %.0f us to write, %.2f reads; %d MB prepared",
           (prepareNs + writeNs) / 1e3 / receiptCount,
           byteCount / receiptCount,
           prepareNs / 1e3 / MEASURED_BLOCK_COUNT,
           writeNs / 1e3 / MEASURED_BLOCK_COUNT,
-          (double) (storage.getStore().getDecodedBlocks().getMissCount() - firstMissCount)
+          (double) (storage.getStore().getDecodedBlocks().getBodyReadCount() - firstMissCount)
               / MEASURED_BLOCK_COUNT,
-          storage.getStore().getPreparedBlocks().getByteCount() >> 20);
+          storage.getStore().getPreparedReceipts().getByteCount() >> 20);
     }
   }
 }

@@ -18,13 +18,20 @@ class ReceiptBacklogTest {
     PausedLedger.Cost cost = LEDGER.sendReceipts(directory, 40, PausedLedger.Delivery.RESUBSCRIBED);
     assertTrue(cost.receiptCount() > 100, cost.toString());
     // A block is decoded for its records, and for its proposals. A paused test can repeat a pass.
-    assertTrue(cost.decodingCount() <= 4L * LEDGER.getBlockCount(), cost.toString());
+    assertTrue(cost.readCount() <= 4L * LEDGER.getBlockCount(), cost.toString());
   }
 
   @Test
-  void preparedBlocksStayUntilTheirReceiptsAreSent() throws Exception {
+  void preparedBallotsStayUntilTheirReceiptsAreSent() throws Exception {
     PausedLedger.Cost cost = LEDGER.sendReceipts(directory, 10, PausedLedger.Delivery.SUBSCRIBED);
     assertTrue(cost.receiptCount() > 20, cost.toString());
-    assertEquals(0, cost.decodingCount());
+    assertEquals(0, cost.readCount());
+  }
+
+  @Test
+  void aBusyClientsBacklogReadsNoBlock() throws Exception {
+    PausedLedger.Cost cost = LEDGER.sendReceipts(directory, 180, PausedLedger.Delivery.SUBSCRIBED);
+    assertTrue(cost.receiptCount() > 600, cost.toString());
+    assertEquals(0, cost.readCount());
   }
 }

@@ -42,6 +42,7 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -180,13 +181,16 @@ class ReceiptSourcesTest {
       for (BlockOutcome outcome : LEDGER.getChain().listOutcomes()) {
         LEDGER.copyBlocks(storage.getLedger(), outcome.state().height());
         if (random.nextInt(8) > 0) {
-          archive.prepareReceipts(outcome, _ -> random.nextBoolean()).run();
+          archive
+              .prepareReceipts(outcome, _ -> random.nextBoolean(), _ -> random.nextBoolean())
+              .run();
         }
         if (random.nextInt(10) == 0) {
           storage
               .getStore()
-              .getPreparedBlocks()
-              .removeUnusedBlocks(outcome.state().timestampMs() + random.nextInt(115_000, 125_000));
+              .getPreparedReceipts()
+              .removeUnusedProposals(
+                  outcome.state().timestampMs() + random.nextInt(115_000, 125_000));
         }
         for (DecidedProposal decided : outcome.decisions()) {
           receiptsByIndex.put(
@@ -203,9 +207,61 @@ class ReceiptSourcesTest {
   }
 
   @Test
+  void aProposalThatIsOnlyWatchedLeavesSoonAfterItsDecision() throws IOException {
+    RandomLedger ledger = RandomLedger.create(6, 40);
+    Predicate<Digest> needsReceipt = id -> id.word0() > 0;
+    try (LedgerStorage storage = ledger.openStorage(directory)) {
+      PreparedReceipts prepared = storage.getStore().getPreparedReceipts();
+      int checkedCount = 0;
+      for (BlockOutcome outcome : ledger.getChain().listOutcomes()) {
+        ledger.copyBlocks(storage.getLedger(), outcome.state().height());
+        storage.getArchive().prepareReceipts(outcome, _ -> true, needsReceipt).run();
+        for (DecidedProposal decided : outcome.decisions()) {
+          assertNotNull(prepared.findDecided(decided.entry().index()));
+        }
+        prepared.removeUnusedProposals(outcome.state().timestampMs() + 3_000);
+        for (DecidedProposal decided : outcome.decisions()) {
+          assertEquals(
+              needsReceipt.test(getProposalId(decided.entry())),
+              prepared.findDecided(decided.entry().index()) != null);
+          checkedCount++;
+        }
+      }
+      assertTrue(checkedCount > 50, "decisions: " + checkedCount);
+    }
+  }
+
+  @Test
+  void preparationsThatRunLateSpareTheReceiptsAllReads() throws IOException {
+    RandomLedger ledger = RandomLedger.create(6, 40);
+    try (LedgerStorage storage = ledger.openStorage(directory)) {
+      LedgerArchive archive = storage.getArchive();
+      List<Runnable> preparations = new ArrayList<>();
+      for (BlockOutcome outcome : ledger.getChain().listOutcomes()) {
+        ledger.copyBlocks(storage.getLedger(), outcome.state().height());
+        preparations.add(archive.prepareReceipts(outcome, _ -> true, _ -> true));
+      }
+      preparations.forEach(Runnable::run);
+      long endTimeMs = ledger.getChain().getState().timestampMs();
+      int preparedCount = 0;
+      for (BlockOutcome outcome : ledger.getChain().listOutcomes()) {
+        for (DecidedProposal decided : outcome.decisions()) {
+          long readCount = storage.getStore().getDecodedBlocks().getBodyReadCount();
+          Receipt receipt = archive.createReceipt(decided.entry().index(), 0);
+          if (endTimeMs - receipt.openingHeader().timestampMs() <= 120_000) {
+            assertEquals(readCount, storage.getStore().getDecodedBlocks().getBodyReadCount());
+            preparedCount++;
+          }
+        }
+      }
+      assertTrue(preparedCount > 50, "receipts: " + preparedCount);
+    }
+  }
+
+  @Test
   void preparedBlocksStayWithinTheirLimit() {
     EngineChain chain = EngineChain.createFenced(1, 1, 1, 1);
-    PreparedBlocks prepared = new PreparedBlocks();
+    PreparedReceipts prepared = new PreparedReceipts();
     String value = '"' + "v".repeat(16_000) + '"';
     BitSet positions = new BitSet();
     positions.set(0, 40);
@@ -222,13 +278,17 @@ class ReceiptSourcesTest {
                                         chain.createProposal(
                                             ProposalType.DISPATCH_RULE, "key-" + index, value)))))
             .block();
-    long blockCount = 2 * PreparedBlocks.MAX_BYTE_COUNT / block.getBodyByteCount();
+    long blockCount = 2 * PreparedReceipts.MAX_BYTE_COUNT / block.getBodyByteCount();
     for (long height = 1; height <= blockCount; height++) {
-      prepared.addBlock(copyToHeight(block, height), chain.getSnapshot(), List.of(), positions);
-      assertTrue(prepared.getByteCount() <= PreparedBlocks.MAX_BYTE_COUNT);
+      prepared.addBlock(
+          copyToHeight(block, height),
+          chain.getSnapshot(),
+          List.of(),
+          new PreparedReceipts.Demand(positions, new BitSet()));
+      assertTrue(prepared.getByteCount() <= PreparedReceipts.MAX_BYTE_COUNT);
     }
-    assertNull(prepared.findBatch(1));
-    assertNotNull(prepared.findBatch(blockCount));
+    assertNull(prepared.findBatchTree(1));
+    assertNotNull(prepared.findBatchTree(blockCount));
   }
 
   private static Block copyToHeight(Block block, long height) {
