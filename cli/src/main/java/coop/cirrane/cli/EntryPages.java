@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 
 /** Reads all verified entries of a query at one height. */
@@ -35,6 +36,17 @@ public final class EntryPages {
       long endIndex,
       Duration timeout,
       BiConsumer<ProvenEntry, Epoch> visitor) {
+    return visitEntries(client, query, endIndex, timeout, visitor, (_, _) -> false);
+  }
+
+  /** Ends early if {@code endsAt} accepts the reader and the first index of the next page. */
+  public static Result visitEntries(
+      CirraneClient client,
+      EntryQuery query,
+      long endIndex,
+      Duration timeout,
+      BiConsumer<ProvenEntry, Epoch> visitor,
+      BiPredicate<HeightReader, Long> endsAt) {
     HeightReader reader = client.createReader();
     Result result = new Result(ClientSession.await(reader.getHead(timeout)), new Provenances());
     Supplier<List<EpochTransition>> transitions =
@@ -58,6 +70,9 @@ public final class EntryPages {
         if (item.entry().index() < endIndex) {
           visitor.accept(item, epochs.getEpoch(item.entry()));
         }
+      }
+      if (request != null && endsAt.test(reader, nextIndex)) {
+        break;
       }
     }
     return result;

@@ -1,12 +1,16 @@
 package coop.cirrane.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static coop.cirrane.core.receipt.VerificationException.check;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ImmutableSet;
 import coop.cirrane.core.api.HeadResponse;
 import coop.cirrane.core.api.Urls;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.SegmentVerifier;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.json.Json;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.crypto.NativeSignatureScheme;
 import java.net.URI;
@@ -17,9 +21,12 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * The heads and the final blocks of one node, for a caller that keeps its own copy of the chain and
- * compares branches. A call makes one attempt, and starts no read barrier. Thread-safe.
+ * compares branches. A call makes one attempt. Heads and blocks need no read barrier. Thread-safe.
  */
 public final class ChainFeed implements AutoCloseable {
+  private static final ImmutableSet<String> LAGGING_PHASES =
+      ImmutableSet.of("recovering", "catching_up");
+
   private final RequestExecutor requests;
   private final SegmentVerifier segmentVerifier =
       new SegmentVerifier(NativeSignatureScheme.INSTANCE);
@@ -84,15 +91,43 @@ public final class ChainFeed implements AutoCloseable {
   }
 
   /**
+   * Fails if the node or mirror reports that it is behind, which no proof covers. With {@code
+   * runsBarrier}, a node must also reach a commit quorum.
+   */
+  public CompletableFuture<Boolean> checkCurrent(
+      boolean runsBarrier, long knownEpoch, Duration timeout) {
+    CompletableFuture<Boolean> phaseCheck =
+        requests.execute(
+            new Query<>(
+                _ -> new RequestTarget("/v1/health").toGet(),
+                Duration.ZERO,
+                body -> {
+                  String phase = Json.parse(body, JsonNode.class).path("phase").asText();
+                  check(
+                      !LAGGING_PHASES.contains(phase), "it is not current; its phase is %s", phase);
+                  return true;
+                },
+                RefusalRule.SINGLE_ATTEMPT),
+            timeout);
+    return runsBarrier
+        ? phaseCheck.thenCompose(
+            _ -> requestBarrierHead(new RequestTarget("/v1/head"), knownEpoch, timeout))
+        : phaseCheck;
+  }
+
+  /**
    * Makes the node ask for an empty block if its head is older than half of {@code maxAge}. This
    * call runs a barrier.
    */
   public CompletableFuture<Boolean> requestRecentHead(
       Duration maxAge, long knownEpoch, Duration timeout) {
-    RequestTarget target =
-        new RequestTarget("/v1/head")
-            .add("max_age_ms", maxAge.toMillis())
-            .add("known_epoch", knownEpoch);
+    RequestTarget target = new RequestTarget("/v1/head").add("max_age_ms", maxAge.toMillis());
+    return requestBarrierHead(target, knownEpoch, timeout);
+  }
+
+  private CompletableFuture<Boolean> requestBarrierHead(
+      RequestTarget target, long knownEpoch, Duration timeout) {
+    target.add("known_epoch", knownEpoch);
     return requests.execute(
         new Query<>(_ -> target.toGet(), timeout, _ -> true, RefusalRule.SINGLE_ATTEMPT), timeout);
   }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param kind what the matching entries record
  * @param isBackward whether pages go from the newest entries to the oldest; each is in ledger order
  * @param hasBallots whether each decision comes with the choice of every node
+ * @param keyPrefix what the key of that change starts with; empty for any key
  */
 public record EntryQuery(
     long fromIndex,
@@ -30,7 +31,8 @@ public record EntryQuery(
     @Nullable Outcome outcome,
     TimeRange period,
     boolean isBackward,
-    boolean hasBallots) {
+    boolean hasBallots,
+    String keyPrefix) {
   /** A selection by the kind of entry. */
   public enum Kind {
     ANY,
@@ -40,6 +42,32 @@ public record EntryQuery(
 
   /** The {@code fromIndex} of the first backward page. */
   public static final long END_INDEX = Limits.MAX_JSON_INTEGER;
+
+  /** Creates a query without a key prefix. */
+  public EntryQuery(
+      long fromIndex,
+      int pageSize,
+      Kind kind,
+      @Nullable String memberId,
+      @Nullable String type,
+      @Nullable String key,
+      @Nullable Outcome outcome,
+      TimeRange period,
+      boolean isBackward,
+      boolean hasBallots) {
+    this(
+        fromIndex,
+        pageSize,
+        kind,
+        memberId,
+        type,
+        key,
+        outcome,
+        period,
+        isBackward,
+        hasBallots,
+        "");
+  }
 
   /** Creates a forward query of all times, without ballots. */
   public EntryQuery(
@@ -83,27 +111,73 @@ public record EntryQuery(
         outcome,
         period,
         isBackward,
-        hasBallots);
+        hasBallots,
+        keyPrefix);
   }
 
   public EntryQuery withPeriod(TimeRange newPeriod) {
     return new EntryQuery(
-        fromIndex, pageSize, kind, memberId, type, key, outcome, newPeriod, isBackward, hasBallots);
+        fromIndex,
+        pageSize,
+        kind,
+        memberId,
+        type,
+        key,
+        outcome,
+        newPeriod,
+        isBackward,
+        hasBallots,
+        keyPrefix);
+  }
+
+  public EntryQuery withKeyPrefix(String newKeyPrefix) {
+    return new EntryQuery(
+        fromIndex,
+        pageSize,
+        kind,
+        memberId,
+        type,
+        key,
+        outcome,
+        period,
+        isBackward,
+        hasBallots,
+        newKeyPrefix);
   }
 
   public EntryQuery withBallots() {
     return new EntryQuery(
-        fromIndex, pageSize, kind, memberId, type, key, outcome, period, isBackward, true);
+        fromIndex,
+        pageSize,
+        kind,
+        memberId,
+        type,
+        key,
+        outcome,
+        period,
+        isBackward,
+        true,
+        keyPrefix);
   }
 
   /** Returns the query of the newest page. */
   public EntryQuery reverse() {
     return new EntryQuery(
-        END_INDEX, pageSize, kind, memberId, type, key, outcome, period, true, hasBallots);
+        END_INDEX,
+        pageSize,
+        kind,
+        memberId,
+        type,
+        key,
+        outcome,
+        period,
+        true,
+        hasBallots,
+        keyPrefix);
   }
 
   /** Returns whether the matches can have gaps between them. */
-  boolean isFiltered() {
+  public boolean isFiltered() {
     return kind != Kind.ANY || selectsDecisions();
   }
 
@@ -113,7 +187,11 @@ public record EntryQuery(
   }
 
   private boolean selectsDecisions() {
-    return memberId != null || type != null || key != null || outcome != null;
+    return memberId != null
+        || type != null
+        || key != null
+        || outcome != null
+        || !keyPrefix.isEmpty();
   }
 
   public boolean matches(ProvenEntry item) {
@@ -137,11 +215,11 @@ public record EntryQuery(
 
   boolean matchesProposal(Proposal proposal) {
     return (memberId == null || memberId.equals(proposal.memberId()))
-        && proposal.hasChange(type, key);
+        && proposal.hasChange(type, key, keyPrefix);
   }
 
   public boolean matchesChange(KeyChange change) {
-    return change.matches(type, key);
+    return change.matches(type, key) && change.key().startsWith(keyPrefix);
   }
 
   RequestTarget toTarget(String path) {
@@ -152,6 +230,7 @@ public record EntryQuery(
         .add("member_id", memberId)
         .add("type", type)
         .add("key", key)
+        .add("key_prefix", keyPrefix.isEmpty() ? null : keyPrefix)
         .add("outcome", outcome == null ? null : Json.toName(outcome))
         .add("since_ms", period.sinceMs() == 0 ? null : period.sinceMs())
         .add("until_ms", period.untilMs() == Long.MAX_VALUE ? null : period.untilMs())

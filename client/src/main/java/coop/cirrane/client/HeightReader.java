@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import coop.cirrane.core.api.ApiError;
+import coop.cirrane.core.api.DecisionCounts;
 import coop.cirrane.core.api.DryRunResult;
 import coop.cirrane.core.api.EntryList;
 import coop.cirrane.core.api.HeadProof;
@@ -13,17 +14,21 @@ import coop.cirrane.core.api.ProvenEntry;
 import coop.cirrane.core.api.Provenance;
 import coop.cirrane.core.api.Tally;
 import coop.cirrane.core.api.TallyResponse;
+import coop.cirrane.core.api.TimeRange;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.ReadPoint;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.Proposal;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -169,6 +174,54 @@ public final class HeightReader {
                       last.entry(), last.proposal(), last.evidence(), path, last.ballots()));
               return new EntryList(entries, page.nextIndex(), page.proof(), page.provenance());
             });
+  }
+
+  /** A mirror's counts, which no proof covers. */
+  public record ReportedCounts(DecisionCounts counts, Provenance provenance) {}
+
+  /**
+   * Returns the counts of the decisions of {@code period} from {@code fromIndex} on, or empty if no
+   * node is a mirror. It fails with UNAVAILABLE if mirrors differ.
+   */
+  public CompletableFuture<Optional<ReportedCounts>> findCounts(
+      long fromIndex, TimeRange period, Duration timeout) {
+    return readPinned(
+        timeout,
+        (pinned, remainingTime) -> {
+          long height = pinned.point.height();
+          RequestTarget target =
+              new RequestTarget("/v1/report")
+                  .add("from", fromIndex)
+                  .add("since_ms", period.sinceMs())
+                  .add("until_ms", period.untilMs() == Long.MAX_VALUE ? null : period.untilMs())
+                  .add("at_height", height);
+          return requests
+              .pollNodes(
+                  new Query<>(
+                      target.toGet(),
+                      Duration.ZERO,
+                      body -> Json.parse(body, DecisionCounts.class)),
+                  remainingTime.get())
+              .thenApply(
+                  replies -> {
+                    if (replies.answersByNode().values().stream().distinct().count() > 1) {
+                      throw replies.createContradiction(Function.identity());
+                    }
+                    List<URI> nodes = List.copyOf(replies.answersByNode().keySet());
+                    return replies.answersByNode().values().stream()
+                        .findFirst()
+                        .map(
+                            counts ->
+                                new ReportedCounts(
+                                    counts,
+                                    new Provenance(
+                                        height,
+                                        "the counts from ledger index "
+                                            + fromIndex
+                                            + " on, and the late ballots",
+                                        nodes)));
+                  });
+        });
   }
 
   /** Returns the ballots on an open or decided proposal, or fails with NOT_FOUND. */

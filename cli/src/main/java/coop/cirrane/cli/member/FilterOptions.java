@@ -22,13 +22,20 @@ public final class FilterOptions {
   private @Nullable String key;
 
   @Option(
+      names = "--key-prefix",
+      paramLabel = "PREFIX",
+      description = "Only proposals for a key that starts with this.")
+  private String keyPrefix = "";
+
+  @Option(
       names = "--outcome",
       paramLabel = "OUTCOME",
       description = "Only passed, rejected, expired, withdrawn or superseded proposals.")
   private @Nullable Outcome outcome;
 
   public EntryQuery toQuery(ClientSession session) {
-    EntryQuery query = new EntryQuery(0, 1, false, memberId, type, key, outcome);
+    EntryQuery query =
+        new EntryQuery(0, 1, false, memberId, type, key, outcome).withKeyPrefix(keyPrefix);
     FilterNames.checkNames(query, session.getGenesis(), session.getClient(), session.getTimeout());
     return query;
   }

@@ -10,6 +10,7 @@ import coop.cirrane.node.config.ApiConfig;
 import coop.cirrane.node.explorer.ExplorerRoutes;
 import coop.cirrane.node.mirror.MirrorLedger;
 import coop.cirrane.node.runtime.Resources;
+import coop.cirrane.node.storage.QueryIndexes;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -55,10 +56,12 @@ final class Mirror implements AutoCloseable {
                   config.genesis(),
                   NativeSignatureScheme.INSTANCE,
                   this::fail));
+      QueryIndexes indexes = resources.add(new QueryIndexes(ledger.getStorage()));
+      indexes.start();
       Sources sources =
           resources.add(new Sources(config.sourceUrls(), config.genesis(), config.caFile()));
       PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-      MirrorReporter reporter = new MirrorReporter(ledger, sources);
+      MirrorReporter reporter = new MirrorReporter(ledger, sources, indexes);
       reporter.registerMetrics(registry);
       MirrorServer server =
           resources.add(
@@ -66,6 +69,7 @@ final class Mirror implements AutoCloseable {
                   config.api(),
                   ledger,
                   new MirrorGateway(ledger, sources, termination),
+                  indexes,
                   registry,
                   reporter::collectStatus));
       server.getListeners().forEach(ledger::addListener);

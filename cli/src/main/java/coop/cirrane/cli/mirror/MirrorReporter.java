@@ -8,6 +8,7 @@ import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Release;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.node.mirror.MirrorLedger;
+import coop.cirrane.node.storage.QueryIndexes;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
@@ -15,7 +16,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 
 /** Derives a mirror's status and metrics. Thread-safe. */
-record MirrorReporter(MirrorLedger ledger, Sources sources) {
+record MirrorReporter(MirrorLedger ledger, Sources sources, QueryIndexes indexes) {
   private static final String NODE_ID = "mirror";
 
   ClusterStatus collectStatus() {
@@ -47,7 +48,7 @@ record MirrorReporter(MirrorLedger ledger, Sources sources) {
   private boolean isCurrent() {
     long dueHeight = sources.getDueHeight();
     long height = ledger.getHeadHeight();
-    return sources.isAnyAnswering()
+    return sources.isAnyCurrent()
         && height >= dueHeight
         && (dueHeight > 0 || height >= sources.getHeight());
   }
@@ -60,10 +61,10 @@ record MirrorReporter(MirrorLedger ledger, Sources sources) {
     if (isCurrent) {
       return "This mirror has verified every block that its sources have shown.";
     }
-    return sources.isAnyAnswering()
+    return sources.isAnyAnswering() && ledger.getHeadHeight() < sources.getHeight()
         ? "This mirror is catching up: it has verified %d of %d blocks."
             .formatted(ledger.getHeadHeight(), sources.getHeight())
-        : "No source of this mirror gives a valid answer, so it ends at block %d."
+        : "No source of this mirror confirms that it is current, so the ledger may have blocks after %d."
             .formatted(ledger.getHeadHeight());
   }
 
@@ -71,7 +72,7 @@ record MirrorReporter(MirrorLedger ledger, Sources sources) {
     addGauge(
         registry,
         "current",
-        "1 while a source answers and the mirror holds its head, else 0",
+        "1 while a source is current and the mirror holds its head, else 0",
         () -> isCurrent() ? 1 : 0);
     addGauge(registry, "height", "The height of the verified head", ledger::getHeadHeight);
     addGauge(registry, "source.height", "The highest valid head of a source", sources::getHeight);
@@ -80,6 +81,11 @@ record MirrorReporter(MirrorLedger ledger, Sources sources) {
         "ledger.size",
         "The entries under the verified head",
         ledger.archive()::getLedgerSize);
+    addGauge(
+        registry,
+        "indexed.entries",
+        "The entries that the indexes for reports and key prefixes cover",
+        indexes::getIndexedEntryCount);
     addGauge(
         registry,
         "head.time.seconds",

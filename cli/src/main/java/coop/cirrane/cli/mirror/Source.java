@@ -40,6 +40,7 @@ final class Source implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RECENT_HEAD_AGE = Duration.ofSeconds(1);
+  private static final int PROBES_PER_CURRENCY_CHECK = 5;
   private static final int MAX_FAULT_LENGTH = 300;
   private static final Logger LOG = LoggerFactory.getLogger(Source.class);
 
@@ -67,6 +68,11 @@ final class Source implements AutoCloseable {
   private long dueHeight;
   private @Nullable String headFault = "no answer yet";
   private @Nullable String blockFault;
+  private @Nullable String currencyFault;
+  private boolean isCurrencyConfirmed;
+  private long currencyCheckHeight;
+  private int probesUntilCurrencyCheck;
+  private boolean isClosed;
 
   Source(URI url, Genesis genesis, @Nullable Path caFile) {
     this.url = url;
@@ -112,8 +118,26 @@ final class Source implements AutoCloseable {
       }
       headFault = null;
       addHeads(response);
+      if (probesUntilCurrencyCheck-- == 0) {
+        startCurrencyCheck();
+      }
     }
     firstProbe.complete(true);
+  }
+
+  /** An idle ledger looks like a source that is cut off. Only then does this cost it a barrier. */
+  private void startCurrencyCheck() {
+    var _ =
+        feed.checkCurrent(
+                height == currencyCheckHeight, verifier.getLatestEpoch().number(), PROBE_TIMEOUT)
+            .whenComplete((_, failure) -> finishCurrencyCheck(failure));
+    currencyCheckHeight = height;
+  }
+
+  private synchronized void finishCurrencyCheck(@Nullable Throwable failure) {
+    currencyFault = failure == null ? null : logFault(currencyFault, describeFailure(failure));
+    isCurrencyConfirmed = failure == null;
+    probesUntilCurrencyCheck = PROBES_PER_CURRENCY_CHECK - 1;
   }
 
   private void addHeads(HeadResponse response) {
@@ -175,7 +199,7 @@ final class Source implements AutoCloseable {
   }
 
   private String logFault(@Nullable String previous, String fault) {
-    if (previous == null || !firstProbe.isDone()) {
+    if (!isClosed && (previous == null || !firstProbe.isDone())) {
       LOG.warn("the source {} fails: {}", url, fault);
     }
     return fault;
@@ -214,17 +238,28 @@ final class Source implements AutoCloseable {
     return headFault == null;
   }
 
+  /** Returns whether it answers, and reports that it follows the commit quorum. */
+  synchronized boolean isCurrent() {
+    return isAnswering() && isCurrencyConfirmed;
+  }
+
   synchronized boolean hasBlockFault() {
     return blockFault != null;
   }
 
   synchronized MirrorStatus.Source describe(boolean isActive) {
     return new MirrorStatus.Source(
-        url.toString(), height, isActive, headFault != null ? headFault : blockFault);
+        url.toString(),
+        height,
+        isActive,
+        headFault != null ? headFault : blockFault != null ? blockFault : currencyFault);
   }
 
   @Override
   public void close() {
+    synchronized (this) {
+      isClosed = true;
+    }
     feed.close();
     context.close();
   }

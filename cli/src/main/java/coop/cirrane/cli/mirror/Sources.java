@@ -136,6 +136,10 @@ final class Sources implements AutoCloseable {
     return sources.stream().mapToLong(Source::getDueHeight).max().orElseThrow();
   }
 
+  boolean isAnyCurrent() {
+    return sources.stream().anyMatch(Source::isCurrent);
+  }
+
   boolean isAnyAnswering() {
     return sources.stream().anyMatch(Source::isAnswering);
   }

@@ -20,8 +20,12 @@ import coop.cirrane.cli.member.FilterOptions;
 import coop.cirrane.cli.table.CsvLines;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.EntryQuery;
+import coop.cirrane.client.HeightReader;
+import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ApiLimits;
+import coop.cirrane.core.api.Participation;
 import coop.cirrane.core.api.ProvenEntry;
+import coop.cirrane.core.api.Provenance;
 import coop.cirrane.core.api.TimeRange;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
@@ -35,10 +39,9 @@ import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import java.io.Console;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +76,18 @@ public final class ReportCommand implements Callable<Integer> {
           "key",
           "value",
           "rationale");
+
+  private static final ImmutableList<String> MEMBER_COLUMNS =
+      ImmutableList.of(
+          "member_id",
+          "yes_count",
+          "no_count",
+          "abstain_count",
+          "absent_count",
+          "late_count",
+          "split_count",
+          "dissent_count",
+          "proposed_count");
 
   /** What a CSV report holds. */
   enum Section {
@@ -111,14 +126,21 @@ public final class ReportCommand implements Callable<Integer> {
           "List at most N decisions (default: 1000, or 100000 with --json). The counts and CSV cover all.")
   private @Nullable Integer limit;
 
+  @Option(
+      names = "--recount",
+      description = "Count every decision from its proof, even if a mirror has stored counts.")
+  private boolean recounts;
+
   private final Participation participation = new Participation();
-  private final Map<String, Long> countsByOutcome = new TreeMap<>();
+
   private final ArrayNode decisions = Output.createArray();
   private final CsvLines decisionLines = new CsvLines(DECISION_COLUMNS);
   private final boolean isTerminal =
       Stream.ofNullable(System.console()).anyMatch(Console::isTerminal);
   private int maxListedCount;
   private long decisionCount;
+  private boolean mayUseStoredCounts;
+  private @Nullable Provenance storedProvenance;
 
   @Override
   public Integer call() throws IOException {
@@ -139,14 +161,21 @@ public final class ReportCommand implements Callable<Integer> {
       if (csvSection == Section.DECISIONS) {
         output.getStdout().print(decisionLines.formatHeader());
       }
+      mayUseStoredCounts = !recounts && !query.isFiltered() && csvSection != Section.DECISIONS;
       EntryPages.Result result =
           EntryPages.visitEntries(
               session.getClient(),
               query,
               Long.MAX_VALUE,
               session.getTimeout(),
-              (item, epoch) -> addEntry(item, epoch, query));
+              (item, epoch) -> addEntry(item, epoch, query),
+              (reader, nextIndex) ->
+                  addStoredCounts(reader, nextIndex, period, session.getTimeout()));
       provenances = result.provenances();
+      if (storedProvenance != null) {
+        provenances = new Provenances();
+        provenances.addAnswer(storedProvenance);
+      }
       addMembers(session, period, result.head().head());
     }
     if (csvSection == null) {
@@ -155,11 +184,42 @@ public final class ReportCommand implements Callable<Integer> {
     }
     provenances.printUnproved(output);
     if (csvSection == Section.MEMBERS) {
-      CsvLines lines = new CsvLines(Participation.COLUMNS);
+      CsvLines lines = new CsvLines(MEMBER_COLUMNS);
       output.getStdout().print(lines.formatHeader());
-      participation.listRows().forEach(row -> output.getStdout().print(lines.formatRow(row)));
+      listMemberRows().forEach(row -> output.getStdout().print(lines.formatRow(row)));
     }
     return ExitCode.SUCCESS;
+  }
+
+  /**
+   * Returns whether a mirror has counted the rest of the period. A short period is counted from its
+   * proofs alone.
+   */
+  private boolean addStoredCounts(
+      HeightReader reader, long nextIndex, TimeRange period, Duration timeout) {
+    if (!mayUseStoredCounts
+        || decisionCount < Math.max(DEFAULT_TEXT_COUNT, csvSection == null ? maxListedCount : 0)) {
+      return false;
+    }
+    mayUseStoredCounts = false;
+    try {
+      ClientSession.await(reader.findCounts(nextIndex, period, timeout))
+          .ifPresent(
+              stored -> {
+                participation.addCounts(stored.counts());
+                decisionCount +=
+                    stored.counts().outcomes().values().stream().mapToLong(Long::longValue).sum();
+                storedProvenance = stored.provenance();
+              });
+    } catch (ApiException e) {
+      throw new CommandException(
+          ExitCode.UNAVAILABLE, e.getMessage() + "; --recount needs no stored counts", e);
+    }
+    return storedProvenance != null;
+  }
+
+  private ArrayNode listMemberRows() {
+    return Json.MAPPER.valueToTree(participation.toCounts().members());
   }
 
   /**
@@ -194,7 +254,7 @@ public final class ReportCommand implements Callable<Integer> {
             decision.outcome(),
             requireNonNull(item.ballots()),
             epoch.snapshot());
-    countsByOutcome.merge(Json.toName(decision.outcome()), 1L, Long::sum);
+
     if (++decisionCount % ApiLimits.MAX_PAGE_SIZE == 0 && output.getStdout().checkError()) {
       throw new CommandException(
           ExitCode.UNAVAILABLE, "the report ends after " + decisionCount + " decisions");
@@ -266,9 +326,9 @@ public final class ReportCommand implements Callable<Integer> {
             .put("to", Times.formatTime(period.untilMs()))
             .put("decision_count", decisionCount)
             .put("unlisted_decision_count", decisionCount - decisions.size());
-    countsByOutcome.forEach(report.putObject("outcomes")::put);
+    participation.toCounts().outcomes().forEach(report.putObject("outcomes")::put);
     report.set("decisions", decisions);
-    report.set("members", participation.listRows());
+    report.set("members", listMemberRows());
     output.printResult(provenances.addFields(report));
   }
 }

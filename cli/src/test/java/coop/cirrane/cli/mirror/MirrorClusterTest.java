@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import coop.cirrane.cli.CommandProcess;
 import coop.cirrane.cli.CommandResult;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -99,6 +100,18 @@ class MirrorClusterTest {
             .get("decision_count")
             .asInt());
     assertEquals(2, runCommand(url, "audit").getJson().get("decision_count").asInt());
+    for (URI target : List.of(url, cluster.getUrl(0))) {
+      JsonNode entries = runCommand(target, "list", "--key-prefix", "sec").getJson().get("entries");
+      assertTrue(
+          entries.size() == 1 && entries.toString().contains(proposalId), entries.toString());
+      assertEquals(
+          0,
+          runCommand(target, "list", "--open", "--key-prefix", "sec")
+              .getJson()
+              .get("proposals")
+              .size());
+    }
+    TestSupport.waitUntil("the mirror is ready", () -> second.get("/v1/ready").statusCode() == 200);
     assertEquals("mirroring", runCommand(url, "status").getJson().get("phase").asText());
     assertEquals(200, second.get("/explorer/").statusCode());
     assertTrue(second.get("/metrics").body().contains("cirrane_mirror_ledger_size 2.0"));

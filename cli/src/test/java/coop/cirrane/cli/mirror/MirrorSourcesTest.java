@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.cli.CommandProcess;
 import coop.cirrane.cli.CommandResult;
 import coop.cirrane.cli.ExitCode;
@@ -14,6 +15,7 @@ import coop.cirrane.cli.mirror.StubSource.Behavior;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.json.Json;
+import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.ledger.InMemoryLedgerStore;
 import coop.cirrane.ledger.TestChain;
@@ -31,9 +33,11 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -86,7 +90,7 @@ class MirrorSourcesTest {
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"HONEST", "SENDS_ONE_BLOCK"})
+      names = {"HONEST", "LACKS_QUORUM", "SENDS_ONE_BLOCK"})
   void replacesASourceThatLiesOrStalls(Behavior behavior) throws IOException {
     EngineChain chain = createBranch(5, true);
     TestMirror mirror =
@@ -225,6 +229,73 @@ class MirrorSourcesTest {
         LedgerStorage.open(data, network.genesis(), network.scheme(), _ -> {})) {
       assertEquals(4, storage.getLedger().getFinalizedState().height());
     }
+  }
+
+  @Test
+  void isNotCurrentBehindAMirrorWhoseNodeIsCutOff() throws IOException {
+    StubSource source = startSource(createBranch(1, false), Behavior.HONEST);
+    TestMirror first = startMirror(source);
+    TestMirror second =
+        resources.add(
+            new TestMirror(network.genesis(), directory.resolve("second"), first.getUrl()));
+    TestSupport.waitUntil(
+        "the second mirror is ready", () -> second.get("/v1/ready").statusCode() == 200);
+
+    source.behavior = Behavior.LACKS_QUORUM;
+
+    TestSupport.waitUntil(
+        "the second mirror is not ready", () -> second.get("/v1/ready").statusCode() == 503);
+    assertTrue(
+        second
+            .getJson("/v1/status")
+            .at("/mirror/sources/0/fault")
+            .asText()
+            .contains("not current"));
+  }
+
+  @Test
+  void reportsFromStoredCountsAsARecountDoes() throws IOException {
+    EngineChain chain = createBranch(0, false);
+    for (int day = 0; day < 3; day++) {
+      long number =
+          chain.openProposals(
+              Stream.generate(() -> chain.createPlainProposal(60_000))
+                  .limit(450)
+                  .toArray(SignedProposal[]::new));
+      chain.vote(number, "yyn".repeat(150), 0, 1, 2);
+      chain.vote(number, "yn-".repeat(150), 3);
+      chain.advanceTime(Duration.ofDays(1).toMillis());
+    }
+    chain.commitEmptyBlock();
+    TestMirror mirror = startMirror(startSource(chain, Behavior.HONEST));
+    TestSupport.waitUntil(
+        "the mirror has counted all",
+        () -> mirror.get("/metrics").body().contains("cirrane_mirror_indexed_entries 1350.0"));
+    Path genesisFile = directory.resolve("genesis.json");
+    Json.writeFile(genesisFile, network.genesis());
+    List<Object> arguments =
+        List.of(
+            "report",
+            "--from",
+            "2020-01-01",
+            "--to",
+            "2100-01-01",
+            "--limit",
+            5,
+            "--node",
+            mirror.getUrl(),
+            "--genesis",
+            genesisFile);
+
+    ObjectNode stored = (ObjectNode) CommandResult.runCommand(arguments).getJson();
+    ObjectNode recounted = (ObjectNode) CommandResult.runCommand(arguments, "--recount").getJson();
+
+    assertEquals(
+        "the counts from ledger index 1000 on, and the late ballots",
+        stored.remove("unproved").asText());
+    assertEquals("the late ballots", recounted.remove("unproved").asText());
+    assertEquals(recounted, stored);
+    assertEquals(1_350, stored.get("decision_count").asInt());
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,6 +23,7 @@ import java.util.stream.LongStream;
 final class StubSource implements AutoCloseable {
   enum Behavior {
     HONEST,
+    LACKS_QUORUM,
     WITHHOLDS_BLOCKS,
     HANGS,
     SENDS_ONE_BLOCK,
@@ -40,6 +42,8 @@ final class StubSource implements AutoCloseable {
     this.behavior = behavior;
     server.setExecutor(threads);
     server.createContext("/v1/head", this::sendHead);
+    server.createContext(
+        "/v1/health", exchange -> sendBody(exchange, Json.toBytes(Map.of("phase", "ready"))));
     server.createContext("/v1/blocks", this::sendBlocks);
     server.start();
   }
@@ -49,6 +53,12 @@ final class StubSource implements AutoCloseable {
   }
 
   private void sendHead(HttpExchange exchange) throws IOException {
+    if (behavior == Behavior.LACKS_QUORUM
+        && !exchange.getRequestURI().getQuery().contains("allow_stale")) {
+      exchange.sendResponseHeaders(503, -1);
+      exchange.close();
+      return;
+    }
     LedgerStore current = store;
     long knownEpoch = getParameter(exchange, "known_epoch");
     sendBody(

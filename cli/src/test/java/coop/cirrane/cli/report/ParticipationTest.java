@@ -2,9 +2,12 @@ package coop.cirrane.cli.report;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import coop.cirrane.core.api.EntryBallots;
+import coop.cirrane.core.api.Participation;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.json.Json;
 import coop.cirrane.ledger.TestNetwork;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -55,9 +58,8 @@ class ParticipationTest {
 
     assertEquals(
         expectedCounts,
-        participation
-            .listRows()
-            .get(0)
+        Json.MAPPER
+            .<JsonNode>valueToTree(participation.toCounts().members().getFirst())
             .propertyStream()
             .filter(field -> field.getValue().intValue() == 1)
             .map(field -> field.getKey().replace("_count", ""))

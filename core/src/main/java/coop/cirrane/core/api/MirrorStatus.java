@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A mirror's report on its sources.
  *
- * @param isCurrent whether a source answers, and the mirror holds the heads that its sources showed
+ * @param isCurrent whether a source reports that it is current, and the mirror holds the heads that
+ *     its sources showed
  * @param headTimeMs the time of the mirror's verified head, or 0
  */
 public record MirrorStatus(

@@ -274,6 +274,17 @@ public final class Proposal implements Encodable {
         : findIndexedChange(type, key).isPresent();
   }
 
+  /**
+   * Like {@link #hasChange(String, String)}, for a change whose key also starts with {@code
+   * keyPrefix}.
+   */
+  public boolean hasChange(@Nullable String type, @Nullable String key, String keyPrefix) {
+    return keyPrefix.isEmpty()
+        ? hasChange(type, key)
+        : changes().stream()
+            .anyMatch(change -> change.matches(type, key) && change.key().startsWith(keyPrefix));
+  }
+
   /** Returns the distinct types of the changes, in the order of their first use. */
   public List<String> types() {
     return changeCount == 1

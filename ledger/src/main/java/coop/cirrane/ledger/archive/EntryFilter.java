@@ -6,14 +6,27 @@ import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import org.jspecify.annotations.Nullable;
 
-/** Selects entries. A null component matches everything; the last four match decisions only. */
+/**
+ * Selects entries. A null component or an empty prefix matches everything; all but the first match
+ * decisions only.
+ */
 public record EntryFilter(
     @Nullable Kind kind,
     @Nullable String memberId,
     @Nullable String type,
     @Nullable String key,
-    @Nullable Outcome outcome) {
+    @Nullable Outcome outcome,
+    String keyPrefix) {
   public static final EntryFilter OFFENSES = new EntryFilter(Kind.OFFENSE, null, null, null, null);
+
+  public EntryFilter(
+      @Nullable Kind kind,
+      @Nullable String memberId,
+      @Nullable String type,
+      @Nullable String key,
+      @Nullable Outcome outcome) {
+    this(kind, memberId, type, key, outcome, "");
+  }
 
   /** The kinds of entry content. */
   public enum Kind {
@@ -41,7 +54,8 @@ public record EntryFilter(
     Proposal proposal = details.proposal().map(SignedProposal::proposal).orElse(null);
     return (kind == null || kind == Kind.of(details.entry()))
         && (memberId == null || (proposal != null && memberId.equals(proposal.memberId())))
-        && ((type == null && key == null) || (proposal != null && proposal.hasChange(type, key)))
+        && ((type == null && key == null && keyPrefix.isEmpty())
+            || (proposal != null && proposal.hasChange(type, key, keyPrefix)))
         && (outcome == null
             || (details.entry().content() instanceof Entry.Decision decision
                 && decision.outcome() == outcome));

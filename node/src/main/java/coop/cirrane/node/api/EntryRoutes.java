@@ -72,6 +72,7 @@ final class EntryRoutes {
         "member_id",
         "type",
         "key",
+        "key_prefix",
         "outcome",
         "before",
         "since_ms",
@@ -100,6 +101,7 @@ final class EntryRoutes {
         "member_id",
         "type",
         "key",
+        "key_prefix",
         "outcome",
         "since_ms",
         "until_ms");
@@ -112,10 +114,11 @@ final class EntryRoutes {
         request.findText("member_id").orElse(null),
         request.findText("type").orElse(null),
         request.findText("key").orElse(null),
-        request.findEnum("outcome", Outcome.values()).orElse(null));
+        request.findEnum("outcome", Outcome.values()).orElse(null),
+        request.findText("key_prefix").orElse(""));
   }
 
-  private static TimeRange parsePeriod(ApiRequest request) {
+  static TimeRange parsePeriod(ApiRequest request) {
     return new TimeRange(
         request.getIndex("since_ms", 0), request.getIndex("until_ms", Long.MAX_VALUE));
   }

@@ -11,6 +11,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.node.config.ApiConfig;
+import coop.cirrane.node.storage.QueryIndexes;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -41,6 +42,7 @@ public final class MirrorServer implements AutoCloseable {
       ApiConfig config,
       LedgerAccess access,
       LedgerGateway gateway,
+      QueryIndexes indexes,
       PrometheusMeterRegistry registry,
       Supplier<ClusterStatus> collectStatus)
       throws IOException {
@@ -60,6 +62,7 @@ public final class MirrorServer implements AutoCloseable {
             Optional.empty());
 
     ReadRoutes.register(router, access, gateway, monitor, subscriptions);
+    new ReportRoute(access.archive(), gateway, indexes).register(router);
     DiagnosticRoutes.registerCommonRoutes(router, registry);
     router.addPublicRoute("GET", "/v1/status", _ -> ApiResponse.createJson(collectStatus.get()));
     router.addPublicRoute(

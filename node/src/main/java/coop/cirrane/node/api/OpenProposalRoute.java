@@ -15,6 +15,7 @@ record OpenProposalRoute(LedgerArchive archive, LedgerGateway gateway, FilterVal
         "member_id",
         "type",
         "key",
+        "key_prefix",
         "before",
         "cursors",
         "key_contains",

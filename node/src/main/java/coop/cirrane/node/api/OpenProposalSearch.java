@@ -41,6 +41,7 @@ final class OpenProposalSearch {
   private final @Nullable String memberId;
   private final @Nullable String type;
   private final @Nullable String key;
+  private final String keyPrefix;
   private final String keyPart;
   private final String idPrefix;
 
@@ -53,6 +54,7 @@ final class OpenProposalSearch {
     memberId = request.findText("member_id").orElse(null);
     type = request.findText("type").orElse(null);
     key = request.findText("key").orElse(null);
+    keyPrefix = request.findText("key_prefix").orElse("");
     keyPart = SearchText.foldText(request.findText("key_contains").orElse(""));
     idPrefix = request.findText("id_prefix").orElse("").toLowerCase(Locale.ROOT);
     if (!idPrefix.isEmpty() && !ID_PREFIX.matcher(idPrefix).matches()) {
@@ -152,7 +154,7 @@ final class OpenProposalSearch {
   private boolean matchesProposal(SignedProposal signed) {
     Proposal proposal = signed.proposal();
     return matchesTerms(signed.id(), proposal.memberId(), proposal.types())
-        && proposal.hasChange(type, key)
+        && proposal.hasChange(type, key, keyPrefix)
         && (keyPart.isEmpty()
             || proposal.changes().stream()
                 .map(KeyChange::key)

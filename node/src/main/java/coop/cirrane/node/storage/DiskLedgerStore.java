@@ -39,6 +39,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiPredicate;
+import java.util.function.IntConsumer;
 import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,7 @@ public final class DiskLedgerStore implements LedgerStore {
   private final SegmentLog.Appender tipAppender;
   private SegmentLog.@Nullable Appender backfillAppender;
   private volatile Manifest manifest;
+  private volatile @Nullable KeyPrefixIndex keyPrefixIndex;
   private volatile long oldestReferencedHeight;
   private final LongAdder ballotBlockReadCount = new LongAdder();
   private final Runnable requestRebuild;
@@ -521,6 +523,15 @@ public final class DiskLedgerStore implements LedgerStore {
 
   StateReader getIndex() {
     return index;
+  }
+
+  void setKeyPrefixIndex(KeyPrefixIndex index) {
+    keyPrefixIndex = index;
+  }
+
+  /** Only a mirror has that index. Without it, every entry is a candidate. */
+  KeyPrefixIndex.Search searchKeyPrefix(String prefix, IntConsumer addCost) {
+    return new KeyPrefixIndex.Search(prefix.isEmpty() ? null : keyPrefixIndex, prefix, addCost);
   }
 
   DecisionCache getDecisions() {

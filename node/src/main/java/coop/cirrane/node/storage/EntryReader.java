@@ -93,8 +93,17 @@ final class EntryReader implements MerkleNodeSource {
    */
   long findFirstIndexAt(long timeMs, long ledgerSize) {
     long heldIndex = Math.min(ledgerSize, store.getManifest().getLastMissing().ledgerSize());
-    long lowIndex = heldIndex;
-    long highIndex = ledgerSize;
+    long index = findFirstIndexAt(timeMs, heldIndex, ledgerSize);
+    if (index == heldIndex) {
+      checkHeld(0, ledgerSize);
+    }
+    return index;
+  }
+
+  /** Searches the held entries in [{@code fromIndex}, {@code endIndex}). */
+  long findFirstIndexAt(long timeMs, long fromIndex, long endIndex) {
+    long lowIndex = fromIndex;
+    long highIndex = endIndex;
     while (lowIndex < highIndex) {
       ArchivedBlock archived = getBlockOfEntry((lowIndex + highIndex) >>> 1);
       if (archived.header().timestampMs() < timeMs) {
@@ -103,10 +112,7 @@ final class EntryReader implements MerkleNodeSource {
         highIndex = archived.getFirstIndex();
       }
     }
-    if (lowIndex == heldIndex) {
-      checkHeld(0, ledgerSize);
-    }
-    return Math.min(lowIndex, ledgerSize);
+    return Math.min(lowIndex, endIndex);
   }
 
   Entry getEntry(long ledgerIndex) {

@@ -14,6 +14,7 @@ final class EntrySearch {
   private final EntryReader reader;
   private final EntryTags tags;
   private final SearchResults results;
+  private final KeyPrefixIndex.Search keys;
   private long nextIndex;
 
   EntrySearch(DiskLedgerStore store, EntryFilter filter, long fromIndex, int maxCount) {
@@ -21,12 +22,18 @@ final class EntrySearch {
     reader = new EntryReader(store);
     tags = EntryTags.forFilter(filter);
     results = new SearchResults(reader, filter, maxCount);
+    keys = store.searchKeyPrefix(filter.keyPrefix(), results::addCost);
     nextIndex = fromIndex;
   }
 
   EntryPage findPage(long ledgerSize) {
     reader.checkHeld(nextIndex, ledgerSize);
     while (nextIndex < ledgerSize && results.hasCapacity()) {
+      long candidateIndex = keys.skipForward(nextIndex);
+      if (candidateIndex > nextIndex) {
+        nextIndex = candidateIndex;
+        continue;
+      }
       long chunk = nextIndex / EntryTags.CHUNK_ENTRY_COUNT;
       long postedChunk = findPostedChunk(chunk, ledgerSize / EntryTags.CHUNK_ENTRY_COUNT + 1);
       if (postedChunk > chunk) {
@@ -78,7 +85,8 @@ final class EntrySearch {
     }
 
     for (; nextIndex < Math.min(endIndex, blockEndIndex) && !results.isFull(); nextIndex++) {
-      if (tags.matchesTag(row.getTag((int) (nextIndex - firstIndex)))) {
+      if (tags.matchesTag(row.getTag((int) (nextIndex - firstIndex)))
+          && keys.isCandidate(nextIndex)) {
         results.addCandidate(nextIndex);
       }
     }

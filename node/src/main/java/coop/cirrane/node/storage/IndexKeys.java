@@ -110,7 +110,8 @@ final class IndexKeys {
     return ByteBuffer.wrap(bytes).getLong(bytes.length - Long.BYTES);
   }
 
-  private static byte[] createKey(char prefix, long... numbers) {
+  /** The lowercase prefixes belong to the {@link QueryIndexes} of a mirror. */
+  static byte[] createKey(char prefix, long... numbers) {
     ByteBuffer key = ByteBuffer.allocate(1 + Long.BYTES * numbers.length).put((byte) prefix);
     for (long number : numbers) {
       key.putLong(number);

@@ -25,6 +25,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Finds by proposal number the block that opened a page, and the blocks that recorded a ballot on
@@ -238,6 +239,22 @@ final class RecordIndex {
           });
     }
     return heights;
+  }
+
+  /**
+   * Visits the blocks in ({@code afterHeight}, {@code lastHeight}], with the first and the last
+   * number of each run of their voted pages.
+   */
+  void scanVotedRuns(long afterHeight, long lastHeight, ObjLongConsumer<long[]> visitor) {
+    index.scanState(
+        IndexKeys.forVotedRuns(afterHeight + 1),
+        IndexKeys.forVotedRuns(lastHeight + 1),
+        (key, row) -> {
+          long[] runs = new long[row.length / Long.BYTES];
+          ByteBuffer.wrap(row).asLongBuffer().get(runs);
+          visitor.accept(runs, IndexKeys.readLastLong(key));
+          return true;
+        });
   }
 
   /** Returns the deletions of the rows that only the blocks up to {@code lastPruned} need. */

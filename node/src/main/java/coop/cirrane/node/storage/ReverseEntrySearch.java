@@ -21,6 +21,7 @@ final class ReverseEntrySearch {
   private final EntryTags tags;
   private final LongPredicate isExcluded;
   private final SearchResults results;
+  private final KeyPrefixIndex.Search keys;
 
   ReverseEntrySearch(DiskLedgerStore store, EntryReader reader, EntryFilter filter, int maxCount) {
     this(store, reader, filter, maxCount, _ -> false);
@@ -38,6 +39,7 @@ final class ReverseEntrySearch {
     this.reader = reader;
     tags = EntryTags.forFilter(filter);
     results = new SearchResults(reader, filter, maxCount);
+    keys = store.searchKeyPrefix(filter.keyPrefix(), results::addCost);
   }
 
   /** The page is in ledger order, and its next index is the {@code endIndex} of the page before. */
@@ -51,6 +53,11 @@ final class ReverseEntrySearch {
     for (long length = FIRST_RANGE_LENGTH;
         nextEnd > lowestIndex && results.hasCapacity();
         length = Math.min(2 * length, EntryTags.CHUNK_ENTRY_COUNT)) {
+      long candidateEnd = keys.skipBackward(nextEnd);
+      if (candidateEnd < nextEnd) {
+        nextEnd = Math.max(lowestIndex, candidateEnd);
+        continue;
+      }
       long chunk = (nextEnd - 1) / EntryTags.CHUNK_ENTRY_COUNT;
       long chunkStart = Math.max(lowestIndex, chunk * EntryTags.CHUNK_ENTRY_COUNT);
       nextEnd =
@@ -88,7 +95,8 @@ final class ReverseEntrySearch {
               for (long index = Math.max(startIndex, firstIndex);
                   index < Math.min(endIndex, blockEndIndex);
                   index++) {
-                if (tags.matchesTag(row.getTag((int) (index - firstIndex)))) {
+                if (tags.matchesTag(row.getTag((int) (index - firstIndex)))
+                    && keys.isCandidate(index)) {
                   candidates.add(index);
                 }
               }

@@ -58,6 +58,8 @@ class OpenApiTest {
                               method.toUpperCase(Locale.ROOT) + " " + path,
                               operation.has("security"))));
       assertFalse(documented.remove("GET " + ApiLimits.STREAM_PATH));
+      // Only a mirror serves it.
+      assertFalse(documented.remove("GET /v1/report"));
       Map<String, Boolean> served = new TreeMap<>();
       cluster.getNode(0).getApi().getRouter().getRoutes().stream()
           .filter(

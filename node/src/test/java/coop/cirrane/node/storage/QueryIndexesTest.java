@@ -1,0 +1,187 @@
+package coop.cirrane.node.storage;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.common.collect.Lists;
+import coop.cirrane.core.api.DecisionCounts;
+import coop.cirrane.core.api.Participation;
+import coop.cirrane.core.block.ReadPoint;
+import coop.cirrane.core.codec.CodecAssertions;
+import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.ledger.TestNetwork;
+import coop.cirrane.ledger.archive.EntryDetails;
+import coop.cirrane.ledger.archive.EntryFilter;
+import coop.cirrane.ledger.archive.EntryPage;
+import coop.cirrane.ledger.archive.LedgerArchive;
+import coop.cirrane.ledger.engine.EngineChain;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Compares a mirror's indexes with reading every entry, while the chain grows and the store
+ * restarts.
+ */
+class QueryIndexesTest {
+  private static final long DAY_MS = Duration.ofDays(1).toMillis();
+  @TempDir private Path directory;
+
+  private static DecisionCounts countParts(
+      QueryIndexes indexes, List<QueryIndexes.Part> parts, long height) {
+    Participation participation = new Participation();
+    parts.forEach(part -> participation.addCounts(indexes.countPart(part, height)));
+    return participation.toCounts();
+  }
+
+  private static DecisionCounts countEntries(
+      LedgerArchive archive, long fromIndex, long endIndex, long height) {
+    Participation participation = new Participation();
+    for (long index = fromIndex; index < endIndex; index++) {
+      EntryDetails details = archive.readEntryDetails(index, 1).getFirst();
+      Entry entry = details.entry();
+      if (entry.content() instanceof Entry.Decision decision) {
+        participation.addDecision(
+            details.proposal().orElseThrow().proposal().memberId(),
+            decision.outcome(),
+            archive.readBallots(List.of(entry), height).get(index),
+            archive.findEpoch(entry.getWeightEpoch()).orElseThrow().snapshot());
+      }
+    }
+    return participation.toCounts();
+  }
+
+  private static List<Long> listMatches(
+      LedgerArchive archive, EntryFilter filter, long fromIndex, boolean isBackward) {
+    List<Long> indexes = new ArrayList<>();
+    for (OptionalLong next = OptionalLong.of(isBackward ? archive.getLedgerSize() : fromIndex);
+        next.isPresent(); ) {
+      EntryPage page =
+          isBackward
+              ? archive.listLastEntries(filter, fromIndex, next.getAsLong(), 7)
+              : archive.listEntries(filter, next.getAsLong(), 7);
+      indexes.addAll(
+          isBackward ? 0 : indexes.size(),
+          Lists.transform(page.entries(), details -> details.entry().index()));
+      next = page.nextIndex();
+    }
+    return indexes;
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3})
+  void answersAsAFullReadDoes(long seed) throws IOException {
+    Random random = new Random(seed);
+    RandomLedger ledger =
+        seed == 3 ? RandomLedger.createUpgraded(seed, 30, 0) : RandomLedger.create(seed, 20);
+    long storedCount = 0;
+    long staleCount = 0;
+    for (int round = 0; round < 4; round++) {
+      ledger.getChain().advanceTime(round == 2 ? DAY_MS : 0);
+      try (LedgerStorage storage = ledger.openFilledStorage(directory);
+          QueryIndexes indexes = new QueryIndexes(storage, 8, 16)) {
+        LedgerArchive archive = storage.getArchive();
+        for (int step = 0; step < 12; step++) {
+          ledger.addBlocks(step == 0 ? 45 : 3);
+          ledger.copyBlocks(storage.getLedger(), ledger.getHeight());
+          if (random.nextBoolean()) {
+            indexes.updateCounts(ledger.getChain().getTimeMs() + DAY_MS * (step + 1));
+            indexes.updateKeys();
+          }
+          ReadPoint point =
+              archive
+                  .getTallies()
+                  .getReadPoint(ledger.getHeight() - random.nextLong(2) * random.nextLong(6));
+          long fromIndex = random.nextLong(point.ledgerSize() / 4 + 1);
+          List<QueryIndexes.Part> parts =
+              indexes.listParts(fromIndex, point.ledgerSize(), point.height());
+          assertEquals(
+              countEntries(archive, fromIndex, point.ledgerSize(), point.height()),
+              countParts(indexes, parts, point.height()));
+          storedCount += parts.stream().filter(QueryIndexes.Part::isStored).count();
+          staleCount +=
+              parts.stream()
+                  .skip(1)
+                  .filter(
+                      part -> !part.isStored() && part.endIndex() <= indexes.getIndexedEntryCount())
+                  .count();
+
+          String prefix =
+              List.of("key-1", "key-" + random.nextInt(90), "k", "node", "z")
+                  .get(random.nextInt(5));
+          EntryFilter filter =
+              new EntryFilter(
+                  null, null, null, null, random.nextBoolean() ? Outcome.PASSED : null, prefix);
+          List<Long> expected =
+              LongStream.range(fromIndex, archive.getLedgerSize())
+                  .filter(index -> filter.matches(archive.readEntryDetails(index, 1).getFirst()))
+                  .boxed()
+                  .toList();
+          assertEquals(expected, listMatches(archive, filter, fromIndex, false), prefix);
+          assertEquals(expected, listMatches(archive, filter, fromIndex, true), prefix);
+        }
+      }
+    }
+    assertTrue(
+        storedCount > 100 && staleCount > 0, storedCount + " stored and " + staleCount + " stale");
+  }
+
+  @Test
+  void countsAgainAfterALateBallotAndReadsNoBlockForWholeDays() throws IOException {
+    RandomLedger ledger = RandomLedger.create(1, 0);
+    EngineChain chain = ledger.getChain();
+    long number =
+        chain.openProposals(
+            chain.createPlainProposal(10 * DAY_MS),
+            chain.createProposal(RandomLedger.TYPE, "other", "1"));
+    chain.vote(number, "yy", 0, 1, 2, 3, 4);
+    chain.advanceTime(DAY_MS);
+    chain.commitEmptyBlock();
+    try (LedgerStorage storage = ledger.openFilledStorage(directory);
+        QueryIndexes indexes = new QueryIndexes(storage)) {
+      indexes.updateCounts(0);
+      assertEquals(
+          List.of(new QueryIndexes.Part(0, 2, true)), indexes.listParts(0, 2, ledger.getHeight()));
+    }
+    chain.vote(number, "n", 5);
+    long height = ledger.getHeight();
+
+    try (LedgerStorage storage = ledger.openFilledStorage(directory);
+        QueryIndexes indexes = new QueryIndexes(storage)) {
+      assertEquals(List.of(new QueryIndexes.Part(0, 2, false)), indexes.listParts(0, 2, height));
+      indexes.updateCounts(DAY_MS);
+      indexes.updateKeys();
+      long readCount = storage.getStore().getBallotBlockReadCount();
+      assertEquals(List.of(new QueryIndexes.Part(0, 2, true)), indexes.listParts(0, 2, height));
+      assertEquals(
+          new DecisionCounts.Member(TestNetwork.getMemberId(5), 0, 1, 0, 1, 1, 0, 1, 0),
+          countParts(indexes, indexes.listParts(0, 2, height), height).members().get(5));
+      assertEquals(readCount, storage.getStore().getBallotBlockReadCount());
+
+      KeyPrefixIndex.Search search = storage.getStore().searchKeyPrefix("o", _ -> {});
+      assertEquals(List.of(1L, 0L), List.of(search.skipForward(0), search.skipBackward(1)));
+    }
+  }
+
+  @Test
+  void decodesOnlyValidCounts() {
+    DecisionCounts counts =
+        new DecisionCounts(
+            Map.of("passed", 3L),
+            List.of(new DecisionCounts.Member("member-0", 1, 2, 3, 4, 5, 6, 7, 300)));
+    CodecAssertions.assertRoundTrip(counts, DecisionCounts::read, new Random(1));
+    CodecAssertions.assertMutationsAreRejectedOrCanonical(
+        counts, DecisionCounts::read, new Random(2), 2_000);
+  }
+}
