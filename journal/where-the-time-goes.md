@@ -52,3 +52,7 @@ following does. The 98 proposals that expired unexpectedly under delayed votes p
 there each node needs less to do, and a record a shorter path. The tail needs a catch-up that is cheaper than following.
 
 The same run had a longest gap of 1.02 s at a weight change. After the pause of the three heaviest, 2,522 of 150,067 proposals had no receipt, the p99 of the others was 45 s, and nodes reached 1,330 MB.
+
+## With terms and paced records
+
+The question: what do a leader that stays, fewer records and cheaper receipts gain at 600 nodes, and which of the fault and overload steps, never run under rules version 4, is now the worst?
