@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -13,8 +14,11 @@ import coop.cirrane.core.range.Fence;
 import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.range.VoterAttestation;
+import coop.cirrane.crypto.Ed25519Signature;
 import java.util.Collections;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
 /**
  * One or more inputs of one kind. From rules version 4 on a body is a list of parts, which are
@@ -22,6 +26,11 @@ import java.util.List;
  */
 public sealed interface BodyPart extends Encodable {
   List<? extends Encodable> inputs();
+
+  /** Returns the length of the encoding. */
+  default int byteCount() {
+    return encode().length;
+  }
 
   static BodyPart read(ByteReader reader) {
     return switch (reader.readTag(6)) {
@@ -51,8 +60,17 @@ public sealed interface BodyPart extends Encodable {
     }
 
     @Override
+    public int byteCount() {
+      int byteCount = 1 + ByteWriter.getCountLength(inputs.size());
+      for (SignedProposal proposal : inputs) {
+        byteCount += proposal.byteCount();
+      }
+      return byteCount;
+    }
+
+    @Override
     public void write(ByteWriter writer) {
-      writer.ensureCapacity(inputs.stream().mapToInt(SignedProposal::byteCount).sum());
+      writer.ensureCapacity(byteCount());
       writer.writeByte(TAG).writeList(inputs);
     }
   }
@@ -83,12 +101,37 @@ public sealed interface BodyPart extends Encodable {
     }
 
     private List<Anchor> listAnchors() {
-      return inputs.stream().map(RangeRecord::anchor).sorted().distinct().toList();
+      SortedSet<Anchor> anchors = new TreeSet<>();
+      inputs.forEach(record -> anchors.add(record.anchor()));
+      return List.copyOf(anchors);
+    }
+
+    @Override
+    public int byteCount() {
+      return countBytes(listAnchors());
+    }
+
+    private int countBytes(List<Anchor> anchors) {
+      int byteCount =
+          1
+              + ByteWriter.getCountLength(anchors.size())
+              + anchors.size() * (Long.BYTES + Digest.LENGTH)
+              + ByteWriter.getCountLength(inputs.size());
+      for (RangeRecord record : inputs) {
+        byteCount +=
+            ByteWriter.getCountLength(Collections.binarySearch(anchors, record.anchor()))
+                + record.choices().byteCount()
+                + (record.attestation() instanceof VoterAttestation.Single single
+                    ? 1 + ByteWriter.getCountLength(single.voterNumber()) + Ed25519Signature.LENGTH
+                    : record.attestation().encode().length);
+      }
+      return byteCount;
     }
 
     @Override
     public void write(ByteWriter writer) {
       List<Anchor> anchors = listAnchors();
+      writer.ensureCapacity(countBytes(anchors));
       writer.writeByte(TAG).writeList(anchors).writeCount(inputs.size());
       for (RangeRecord record : inputs) {
         writer

@@ -1,6 +1,7 @@
 package coop.cirrane.core.block;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteReader;
@@ -40,11 +41,21 @@ public final class PartsBody {
     if (parts.isEmpty()) {
       return EMPTY.clone();
     }
-    List<byte[]> encodings = parts.stream().map(BodyPart::encode).toList();
-    ByteWriter writer =
-        new ByteWriter(MAX_FRAMING_BYTES + encodings.stream().mapToInt(part -> part.length).sum());
-    writer.writeFixed(MARKER);
-    encodings.forEach(writer::writeBytes);
+    int[] byteCounts = parts.stream().mapToInt(BodyPart::byteCount).toArray();
+    int bodyByteCount =
+        MARKER.length
+            + Arrays.stream(byteCounts)
+                .map(count -> ByteWriter.getCountLength(count) + count)
+                .sum();
+    ByteWriter writer = new ByteWriter(bodyByteCount).writeFixed(MARKER);
+    for (int index = 0; index < byteCounts.length; index++) {
+      writer.writeCount(byteCounts[index]).write(parts.get(index));
+    }
+    checkState(
+        writer.size() == bodyByteCount,
+        "expected a body of %s bytes, got %s",
+        bodyByteCount,
+        writer.size());
     return writer.toBytes();
   }
 

@@ -18,7 +18,6 @@ import coop.cirrane.ledger.OpenPosition;
 import coop.cirrane.ledger.Rejection;
 import coop.cirrane.ledger.governance.PendingChanges;
 import coop.cirrane.ledger.page.PageEditor;
-import coop.cirrane.ledger.page.PageEdits;
 import coop.cirrane.ledger.page.PageTable;
 import coop.cirrane.ledger.page.PageView;
 import coop.cirrane.ledger.quota.OpenUsage;
@@ -270,8 +269,7 @@ public final class EngineState implements LedgerState {
   /** Like {@link #checkRecord}, with what a leader needs to schedule the record. */
   public RecordAssessment assessRecord(RangeRecord record, long timestampMs) {
     long blockTimeMs = Math.max(timestampMs, timestampMs());
-    ResolvedRecord resolved =
-        new ResolvedRecord(this, new PageEdits(pages, height() + 1, blockTimeMs), record);
+    ResolvedRecord resolved = new ResolvedRecord(this, pages.getReader(blockTimeMs), record);
     if (resolved.findRefusal() != null) {
       return resolved.createAssessment(resolved.findRefusal(), false, blockTimeMs);
     }
@@ -295,7 +293,7 @@ public final class EngineState implements LedgerState {
    * yesWeight} for it, and {@code otherWeight} with the other choices.
    */
   public boolean isDecidable(long number, long yesWeight, long otherWeight) {
-    PageEditor page = new PageEdits(pages, height() + 1, timestampMs()).findContainingPage(number);
+    PageEditor page = pages.getReader(timestampMs()).findContainingPage(number);
     int position = page == null ? 0 : (int) (number - page.layout().firstNumber());
     return page != null
         && page.isOpen(position)
@@ -311,7 +309,7 @@ public final class EngineState implements LedgerState {
   public Optional<Rejection> checkWithdrawal(Withdrawal withdrawal) {
     long number = findOpenNumber(withdrawal.proposalId()).orElse(nextNumber());
     return checkWithdrawal(
-        new PageEdits(pages, height() + 1, timestampMs()).findContainingPage(number),
+        pages.getReader(timestampMs()).findContainingPage(number),
         new NumberedWithdrawal(number, withdrawal),
         timestampMs());
   }

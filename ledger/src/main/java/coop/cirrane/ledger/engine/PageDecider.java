@@ -290,6 +290,6 @@ final class PageDecider {
                         verdict.count.thresholds.epoch.number(),
                         Math.min(timestampMs, page.layout().getDeadlineMs(position)),
                         result.previousIndexes()))));
-    decisions.add(new PageDecision(entry, page.batch()));
+    decisions.add(new PageDecision(entry, page.batch(), verdict.proposal));
   }
 }

@@ -5,15 +5,19 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.DecidedProposal;
 import coop.cirrane.ledger.PackedBatch;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An outcome of rules version 4. It holds no proposal, so that a block's expiries take little
- * memory however large their proposals are.
+ * An outcome of rules version 4.
+ *
+ * @param appliedProposal null unless the decision has read and paid for the proposal, so that a
+ *     block's expiries take little memory however large their proposals are
  */
-record PageDecision(Entry entry, PackedBatch packed) implements DecidedProposal {
+record PageDecision(Entry entry, PackedBatch packed, @Nullable SignedProposal appliedProposal)
+    implements DecidedProposal {
   @Override
   public SignedProposal proposal() {
-    return packed.getProposal(decision().position());
+    return appliedProposal != null ? appliedProposal : packed.getProposal(decision().position());
   }
 
   @Override

@@ -7,7 +7,6 @@ import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.range.VoterAttestation;
 import coop.cirrane.ledger.page.PageEditor;
 import coop.cirrane.ledger.page.PageEdits;
-import coop.cirrane.ledger.page.PageLayout;
 import coop.cirrane.ledger.voter.Voter;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +27,7 @@ final class ResolvedRecord {
   final RangeRecord record;
   final int[] nodeIndexes;
   private final RangeChoices choices;
-  private final List<Slice> slices = new ArrayList<>();
+  private final List<Slice> slices;
   private boolean hasNumberWithoutPage;
   private long load;
   private long coldLoad;
@@ -39,6 +38,7 @@ final class ResolvedRecord {
   ResolvedRecord(EngineState parent, PageEdits pages, RangeRecord record) {
     this.record = record;
     choices = record.choices();
+    slices = new ArrayList<>(1 + choices.wordCount() / 2);
     nodeIndexes = record.attestation().listNodeIndexes(parent.epoch().snapshot());
     refusal = checkAnchor(parent, pages);
     if (refusal == null) {
@@ -84,41 +84,39 @@ final class ResolvedRecord {
   /** A number without a page leads to the next page, whose load then pays for the lookup. */
   private void findSlices(PageEdits pages) {
     int fromIndex = 0;
-    for (long number = choices.firstNumber(); number >= 0 && refusal == null; ) {
+    long marks = ChoiceWords.markBallots(choices.getWord(0));
+    while (refusal == null) {
+      long number = ChoiceWords.getFirstNumber(choices.getWordIndex(fromIndex), marks);
       PageEditor page = pages.findPage(number);
-      hasNumberWithoutPage |= page == null || page.layout().firstNumber() > number;
-      if (page == null) {
+      if (page == null || page.layout().firstNumber() > number) {
+        hasNumberWithoutPage = true;
+        if (page == null) {
+          return;
+        }
+        fromIndex = choices.findListIndex(page.layout().firstWordIndex());
+      }
+      long lastNumber = page.layout().lastNumber();
+      long lastWordIndex = ChoiceWords.getWordIndex(lastNumber);
+      int toIndex = fromIndex;
+      while (toIndex < choices.wordCount() && choices.getWordIndex(toIndex) <= lastWordIndex) {
+        toIndex++;
+      }
+      addSlice(new Slice(page, fromIndex, toIndex));
+      // The page's last word can also have ballots on later pages.
+      marks =
+          toIndex > 0 && choices.getWordIndex(toIndex - 1) == lastWordIndex
+              ? ChoiceWords.markBallots(choices.getWord(toIndex - 1))
+                  & -ChoiceWords.getMark(lastNumber) << 2
+              : 0;
+      if (marks != 0) {
+        fromIndex = toIndex - 1;
+      } else if (toIndex < choices.wordCount()) {
+        fromIndex = toIndex;
+        marks = ChoiceWords.markBallots(choices.getWord(toIndex));
+      } else {
         return;
       }
-      PageLayout layout = page.layout();
-      long lastWordIndex = ChoiceWords.getWordIndex(layout.lastNumber());
-      fromIndex = skipWords(fromIndex, layout.firstWordIndex());
-      addSlice(new Slice(page, fromIndex, skipWords(fromIndex, lastWordIndex + 1)));
-      fromIndex = skipWords(fromIndex, lastWordIndex);
-      number = findNextNumber(fromIndex, layout.lastNumber());
     }
-  }
-
-  private int skipWords(int fromIndex, long wordIndex) {
-    int index = fromIndex;
-    while (index < choices.wordCount() && choices.getWordIndex(index) < wordIndex) {
-      index++;
-    }
-    return index;
-  }
-
-  /** Returns the first ballot above {@code number} from {@code fromIndex} on, or -1. */
-  private long findNextNumber(int fromIndex, long number) {
-    for (int index = fromIndex; index < choices.wordCount(); index++) {
-      long marks = ChoiceWords.markBallots(choices.getWord(index));
-      if (choices.getWordIndex(index) == ChoiceWords.getWordIndex(number)) {
-        marks &= -ChoiceWords.getMark(number) << 2;
-      }
-      if (marks != 0) {
-        return ChoiceWords.getFirstNumber(choices.getWordIndex(index), marks);
-      }
-    }
-    return -1;
   }
 
   private void addSlice(Slice slice) {
@@ -230,7 +228,9 @@ final class ResolvedRecord {
   }
 
   void chargePages() {
-    slices.forEach(slice -> slice.page.markCharged());
+    for (int index = 0; unchargedLoad > 0 && index < slices.size(); index++) {
+      slices.get(index).page.markCharged();
+    }
   }
 
   /** Returns the result of {@link PageEditor#addBallots} for all pages together. */

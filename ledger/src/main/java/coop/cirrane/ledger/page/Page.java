@@ -19,6 +19,11 @@ final class Page {
   /** Null if it is not loaded, and so equals the finalized state's row. */
   @Nullable PageTally tally;
 
+  /**
+   * Whether this version's block copied the tally, so that no later version shares an earlier one.
+   */
+  boolean hasCopiedTally;
+
   private long @Nullable [] openMarks;
 
   Page(
@@ -34,9 +39,10 @@ final class Page {
     this.tally = tally;
   }
 
-  Page createNext(PageStatus nextStatus, @Nullable PageTally nextTally) {
+  Page createNext(PageStatus nextStatus, @Nullable PageTally nextTally, boolean isCopy) {
     Page next = new Page(layout, contents, logIndex, nextStatus, nextTally);
     next.openMarks = nextStatus.open().equals(status.open()) ? openMarks : null;
+    next.hasCopiedTally = isCopy;
     return next;
   }
 
@@ -54,7 +60,7 @@ final class Page {
 
   long[] getOpenMarks() {
     if (openMarks == null) {
-      openMarks = layout.markPositions(status.open()::get);
+      openMarks = layout.markPositions(status.open());
     }
     return openMarks;
   }

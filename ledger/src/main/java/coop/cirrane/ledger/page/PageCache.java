@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The pages of the finalized state: all hot ones, and the most recently used of the others. */
 final class PageCache {
+  final CellPool cellPool;
   private final StateContext context;
   private final NavigableMap<Long, Page> pagesByLastNumber = new TreeMap<>();
 
@@ -30,6 +31,7 @@ final class PageCache {
 
   PageCache(StateContext context, @Nullable BlockHeader tipHeader, int nodeCount) {
     this.context = context;
+    cellPool = new CellPool(context.limits.tallyByteCount() / 2);
     setTip(tipHeader, nodeCount);
   }
 
@@ -79,7 +81,10 @@ final class PageCache {
   void putPage(Page page, boolean isHot) {
     long lastNumber = page.layout.lastNumber();
     releaseLoad(lastNumber);
-    pagesByLastNumber.put(lastNumber, page);
+    Page previous = pagesByLastNumber.put(lastNumber, page);
+    if (page.hasCopiedTally && previous != null && previous.tally != null) {
+      previous.tally.replaceWith(requireNonNull(page.tally), cellPool);
+    }
     if (!isHot) {
       int load = page.layout.getLoad(nodeCount);
       while (!coldLoads.isEmpty() && coldLoadSum + load > context.limits.tallyByteCount()) {

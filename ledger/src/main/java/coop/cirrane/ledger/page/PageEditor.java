@@ -41,9 +41,11 @@ public final class PageEditor implements PageView {
   int lateBallotCount;
 
   private final PageTable table;
+  private final PageLayout layout;
   private final boolean isHot;
   private final long firstWordIndex;
-  private final long timestampMs;
+  private final int load;
+  private long timestampMs;
   private long @Nullable [] unexpiredMarks;
   private @Nullable PageTally tally;
   private boolean ownsTally;
@@ -55,13 +57,15 @@ public final class PageEditor implements PageView {
     this.base = base;
     this.timestampMs = timestampMs;
     status = base.status;
+    layout = base.layout;
     firstWordIndex = base.layout.firstWordIndex();
+    load = base.layout.getLoad(table.epoch.snapshot().nodeCount());
     isHot = table.hotPages.containsPage(base.layout.lastNumber());
   }
 
   @Override
   public PageLayout layout() {
-    return base.layout;
+    return layout;
   }
 
   @Override
@@ -115,7 +119,7 @@ public final class PageEditor implements PageView {
   }
 
   public int getLoad() {
-    return layout().getLoad(table.epoch.snapshot().nodeCount());
+    return load;
   }
 
   /** Returns whether a boundary has passed since a block last used the page. */
@@ -203,24 +207,30 @@ public final class PageEditor implements PageView {
    * complement if the words also contradict a counted ballot.
    */
   public int addBallots(int nodeIndex, RangeChoices choices, int fromIndex, int toIndex) {
-    PageTally current = getTally();
+    PageTally current = ownsTally ? requireNonNull(tally) : getTally();
     long[] marks = getUnexpiredMarks();
     long[] openMarks = base.getOpenMarks();
     int addedCount = 0;
+    int openCount = 0;
     long conflicts = 0;
     for (int index = fromIndex; index < toIndex; index++) {
       int word = (int) (choices.getWordIndex(index) - firstWordIndex);
       long recorded = current.getWord(nodeIndex, word);
-      conflicts |= markConflicts(choices.getWord(index), recorded) & marks[word];
-      long added = selectNew(choices.getWord(index), marks[word], recorded);
-      if (added != 0) {
+      long offered = selectChoices(choices.getWord(index), marks[word]);
+      long repeated = selectChoices(offered, markBallots(recorded));
+      conflicts |= selectChoices(recorded, markBallots(offered)) ^ repeated;
+      long added = offered ^ repeated;
+      if (!ownsTally && added != 0) {
         current = getOwnedTally();
-        current.addBallots(nodeIndex, word, added);
-        addedCount += Long.bitCount(markBallots(added));
-        lateBallotCount += Long.bitCount(markBallots(added) & ~openMarks[word]);
-        needsTurn |= selectChoices(added, openMarks[word]) != 0;
       }
+      if (ownsTally) {
+        current.addBallots(nodeIndex, word, added);
+      }
+      addedCount += Long.bitCount(markBallots(added));
+      openCount += Long.bitCount(markBallots(added) & openMarks[word]);
     }
+    lateBallotCount += addedCount - openCount;
+    needsTurn |= openCount > 0;
     hasNewBallots |= addedCount > 0;
     return conflicts == 0 ? addedCount : ~addedCount;
   }
@@ -262,9 +272,13 @@ public final class PageEditor implements PageView {
     return new WeighedColumns(layout(), getTally().adaptTo(snapshot));
   }
 
-  /** Returns null if the tally is that of {@link #base}, and that is not loaded. */
-  @Nullable PageTally findTally() {
-    return tally != null ? tally : base.tally;
+  Page createNextVersion() {
+    return base.createNext(status, tally != null ? tally : base.tally, ownsTally);
+  }
+
+  void setTime(long nextTimestampMs) {
+    timestampMs = nextTimestampMs;
+    unexpiredMarks = null;
   }
 
   private long[] getUnexpiredMarks() {
@@ -276,7 +290,7 @@ public final class PageEditor implements PageView {
 
   @CanIgnoreReturnValue
   private PageTally getTally() {
-    if (tally == null) {
+    if (tally == null || tally.isReplaced()) {
       tally = base.getTally(table.context.table, table.epoch.snapshot());
       if (isStale()) {
         KeyChanges.listLater(table.overlay, status.epoch()).forEach(this::retireBallots);
@@ -294,7 +308,7 @@ public final class PageEditor implements PageView {
 
   private PageTally getOwnedTally() {
     if (!ownsTally) {
-      tally = getTally().copy(hasOpenProposals());
+      tally = getTally().copy(hasOpenProposals(), table.cellPool);
       ownsTally = true;
     }
     return requireNonNull(tally);

@@ -38,13 +38,15 @@ public final class PageEdits {
 
   private final PageTable parent;
   private final long height;
-  private final long timestampMs;
+  private long timestampMs;
   private final OpenUsage.Editor usage;
 
   /** Sorted by number. The array of last numbers makes a search cheaper than one in a tree. */
   private final List<PageEditor> editors = new ArrayList<>();
 
   private long[] lastNumbers = new long[16];
+  private int foundIndex;
+  private boolean hasColdPage;
   private final NavigableMap<Long, Page> nextPages = new TreeMap<>();
   private final Set<Long> removedPages = new HashSet<>();
   private @Nullable NewPage newPage;
@@ -76,8 +78,21 @@ public final class PageEdits {
       System.arraycopy(lastNumbers, index, lastNumbers, index + 1, editors.size() - index);
       lastNumbers[index] = lastNumber;
       editors.add(index, new PageEditor(parent, page, timestampMs));
+      hasColdPage |= !editors.get(index).isHot();
     }
     return editors.get(index);
+  }
+
+  /**
+   * Prepares edits that were only read for another reader. Returns false if they would keep a cold
+   * page in memory.
+   */
+  boolean tryReuse(long nextTimestampMs) {
+    if (!hasColdPage && timestampMs != nextTimestampMs) {
+      timestampMs = nextTimestampMs;
+      editors.forEach(editor -> editor.setTime(nextTimestampMs));
+    }
+    return !hasColdPage;
   }
 
   /** Returns null unless a page of the parent holds {@code number}. */
@@ -87,8 +102,16 @@ public final class PageEdits {
   }
 
   private int findIndex(long number) {
-    int index = Arrays.binarySearch(lastNumbers, 0, editors.size(), number);
-    return index < 0 ? -index - 1 : index;
+    // A record asks for its pages in ascending order, and skips few.
+    int index = foundIndex + 1;
+    if (index >= editors.size()
+        || lastNumbers[foundIndex] >= number
+        || lastNumbers[index] < number) {
+      index = Arrays.binarySearch(lastNumbers, 0, editors.size(), number);
+      index = index < 0 ? -index - 1 : index;
+    }
+    foundIndex = index;
+    return index;
   }
 
   /** Returns the pages that {@link PageEditor#needsTurn need a turn}, by number. */
@@ -174,7 +197,7 @@ public final class PageEdits {
     for (PageEditor editor : editors) {
       if (editor.isUsed) {
         writeStatusRows(overlay, editor);
-        Page page = editor.base.createNext(editor.status, editor.findTally());
+        Page page = editor.createNextVersion();
         nextPages.put(page.layout.lastNumber(), page);
         if (editor.hasRetiredBallots) {
           hotItems.remove(page.layout.lastNumber());
@@ -263,11 +286,13 @@ public final class PageEdits {
             || hotItems.firstEntry().getValue().isDue(height, timestampMs))) {
       Map.Entry<Long, HotPages.Item> oldest = hotItems.pollFirstEntry();
       load -= oldest.getValue().load();
-      writeTallyRow(
-          overlay,
-          nextPages.computeIfAbsent(
-              oldest.getKey(), lastNumber -> requireNonNull(parent.findVersion(lastNumber))));
+      writeTallyRow(overlay, nextPages.computeIfAbsent(oldest.getKey(), this::continueVersion));
     }
+  }
+
+  private Page continueVersion(long lastNumber) {
+    Page page = requireNonNull(parent.findVersion(lastNumber));
+    return page.createNext(page.status, page.tally, false);
   }
 
   private void writeTallyRow(Overlay overlay, Page page) {

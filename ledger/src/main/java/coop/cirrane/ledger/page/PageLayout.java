@@ -27,6 +27,7 @@ public final class PageLayout implements Encodable {
   private static final int LOAD_PER_WORD = 512;
 
   private final long firstNumber;
+  private final long lastNumber;
   private final long[] deadlinesMs;
   private final long firstDeadlineMs;
   private final long[] allMarks;
@@ -34,6 +35,7 @@ public final class PageLayout implements Encodable {
   public PageLayout(long firstNumber, long[] deadlinesMs) {
     checkArgument(deadlinesMs.length > 0, "deadlinesMs must not be empty");
     this.firstNumber = firstNumber;
+    lastNumber = firstNumber + deadlinesMs.length - 1;
     this.deadlinesMs = deadlinesMs;
     firstDeadlineMs = Longs.min(deadlinesMs);
     allMarks = markPositions(_ -> true);
@@ -60,7 +62,7 @@ public final class PageLayout implements Encodable {
   }
 
   public long lastNumber() {
-    return firstNumber + size() - 1;
+    return lastNumber;
   }
 
   public int size() {
@@ -120,7 +122,16 @@ public final class PageLayout implements Encodable {
         : markPositions(position -> deadlinesMs[position] >= timeMs);
   }
 
-  long[] markPositions(IntPredicate isMarked) {
+  long[] markPositions(BitSet positions) {
+    long[] marks = new long[wordCount()];
+    for (int next = positions.nextSetBit(0); next >= 0; next = positions.nextSetBit(next + 1)) {
+      int column = getColumn(next);
+      marks[column / NUMBERS_PER_WORD] |= ChoiceWords.getMark(column);
+    }
+    return marks;
+  }
+
+  private long[] markPositions(IntPredicate isMarked) {
     long[] marks = new long[wordCount()];
     for (int position = 0; position < size(); position++) {
       if (isMarked.test(position)) {

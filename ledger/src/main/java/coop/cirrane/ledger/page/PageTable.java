@@ -30,6 +30,7 @@ public final class PageTable {
   final Epoch epoch;
 
   final HotPages hotPages;
+  final CellPool cellPool;
   private final PageCache cache;
   private final OpenUsage usage;
 
@@ -38,6 +39,8 @@ public final class PageTable {
 
   /** Null if the block is final. */
   private @Nullable Layer layer;
+
+  private @Nullable PageEdits reader;
 
   /** The changes of a block that is not final, by the pages' last numbers. */
   record Layer(PageTable parent, NavigableMap<Long, Page> pages, Set<Long> removed) {}
@@ -54,6 +57,7 @@ public final class PageTable {
     this.epoch = epoch;
     this.hotPages = hotPages;
     this.cache = cache;
+    cellPool = cache.cellPool;
     this.usage = usage;
   }
 
@@ -110,6 +114,17 @@ public final class PageTable {
   public Optional<PageView> findPage(long number, long timestampMs) {
     return Optional.ofNullable(findVersion(number))
         .map(page -> new PageEditor(this, page, timestampMs));
+  }
+
+  /**
+   * Returns the pages as a child with {@code timestampMs} sees them, until the next call. The
+   * caller must change nothing. A leader reads the same pages for thousands of records.
+   */
+  public PageEdits getReader(long timestampMs) {
+    if (reader == null || !reader.tryReuse(timestampMs)) {
+      reader = new PageEdits(this, 0, timestampMs);
+    }
+    return reader;
   }
 
   /** Returns the last numbers of the pages with an open proposal that end in the range. */

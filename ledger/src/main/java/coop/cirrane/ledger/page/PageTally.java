@@ -24,22 +24,36 @@ import org.jspecify.annotations.Nullable;
  * earlier snapshot. Only the owner of a {@link #copy} may modify it.
  */
 final class PageTally {
-  /** From this many yes choices on, adding a whole word and subtracting the rest is cheaper. */
-  private static final int MIN_UNIFORM_COUNT = 20;
+  /** A long of the sums holds the weights of two columns that are this far apart. */
+  private static final int LANE_SIZE = NUMBERS_PER_WORD / 2;
+
+  private static final long LANE_MARKS = 1L | 1L << Integer.SIZE;
+  private static final int SUMS_PER_WORD = 3 * LANE_SIZE;
+
+  /** From this many yes choices on, adding to all columns of a word is cheaper than to each. */
+  private static final int MIN_DENSE_COUNT = 6;
+
+  private static final long[] NO_CELLS = {};
 
   private final Snapshot snapshot;
   private final int wordCount;
   private final int[] voterNumbers;
-  private final long[] cells;
+
+  /**
+   * The rows, and then the sums: by word, choice and column, the weight of the snapshot's nodes.
+   */
+  private long[] cells;
+
+  private final int sumsOffset;
 
   /** By voter number, the choices under keys that are retired. They count for nothing. */
   private SortedMap<Integer, long[]> retiredRows;
 
-  /**
-   * Four weights per column, by the ordinal of the choice. The blank's slot of a word's first
-   * column holds yes weight of all its columns. Null until a weight is needed.
-   */
-  private int @Nullable [] sums;
+  /** False until a weight is needed. */
+  private boolean hasSums;
+
+  /** The final version that has taken this one's array. Only obsolete states can refer to it. */
+  private @Nullable PageTally replacement;
 
   private PageTally(
       Snapshot snapshot,
@@ -51,6 +65,7 @@ final class PageTally {
     this.wordCount = wordCount;
     this.voterNumbers = voterNumbers;
     this.cells = cells;
+    sumsOffset = voterNumbers.length * wordCount;
     this.retiredRows = retiredRows;
   }
 
@@ -83,7 +98,7 @@ final class PageTally {
                 .mapToInt(Integer::intValue)
                 .filter(number -> snapshot.indexOfVoter(number) < 0)
                 .toArray());
-    long[] cells = new long[voterNumbers.length * wordCount];
+    long[] cells = new long[(voterNumbers.length + SUMS_PER_WORD) * wordCount];
     for (int index = 0; !rows.isEmpty() && index < voterNumbers.length; index++) {
       long[] row = rows.get(voterNumbers[index]);
       if (row != null) {
@@ -123,13 +138,32 @@ final class PageTally {
 
   /** Returns the same ballots by the node indexes and weights of {@code other}. */
   PageTally adaptTo(Snapshot other) {
-    return snapshot.equals(other) ? this : create(other, wordCount, listRows(), retiredRows);
+    PageTally current = this;
+    while (current.replacement != null) {
+      current = current.replacement;
+    }
+    return current.snapshot.equals(other)
+        ? current
+        : create(other, wordCount, current.listRows(), current.retiredRows);
   }
 
-  PageTally copy(boolean keepsSums) {
-    PageTally copy = new PageTally(snapshot, wordCount, voterNumbers, cells.clone(), retiredRows);
-    copy.sums = keepsSums && sums != null ? sums.clone() : null;
+  PageTally copy(boolean keepsSums, CellPool pool) {
+    PageTally copy =
+        new PageTally(snapshot, wordCount, voterNumbers, pool.copyArray(cells), retiredRows);
+    copy.hasSums = keepsSums && hasSums;
     return copy;
+  }
+
+  /** Gives up the array of a version that the finalized state no longer has. */
+  void replaceWith(PageTally next, CellPool pool) {
+    pool.addArray(cells);
+    cells = NO_CELLS;
+    replacement = next;
+  }
+
+  /** If this is true, only {@link #adaptTo} may be called. */
+  boolean isReplaced() {
+    return replacement != null;
   }
 
   long getWord(int nodeIndex, int word) {
@@ -144,8 +178,8 @@ final class PageTally {
   /** Requires that the tally is blank at each ballot of {@code choices}. */
   void addBallots(int nodeIndex, int word, long choices) {
     cells[nodeIndex * wordCount + word] |= choices;
-    if (sums != null) {
-      addWeight(sums, word, choices, snapshot.getWeight(nodeIndex));
+    if (hasSums) {
+      addWeight(word, choices, snapshot.getWeight(nodeIndex));
     }
   }
 
@@ -163,44 +197,47 @@ final class PageTally {
     if (hasBallots) {
       retiredRows = new TreeMap<>(retiredRows);
       retiredRows.put(voterNumber, retired);
-      sums = null;
+      hasSums = false;
     }
     return hasBallots;
   }
 
   /** Requires a choice that is not blank. */
   int getWeight(int column, Choice choice) {
-    if (sums == null) {
-      sums = computeSums();
+    if (!hasSums) {
+      computeSums();
     }
-    int weight = sums[4 * column + choice.ordinal()];
-    return choice == Choice.YES ? weight + sums[4 * (column & -NUMBERS_PER_WORD)] : weight;
+    int offset = sumsOffset + SUMS_PER_WORD * (column / NUMBERS_PER_WORD);
+    long lanes = cells[offset + LANE_SIZE * (choice.ordinal() - 1) + column % LANE_SIZE];
+    return (int) (lanes >>> (2 * (column & LANE_SIZE)));
   }
 
-  private int[] computeSums() {
-    int[] result = new int[4 * NUMBERS_PER_WORD * wordCount];
+  private void computeSums() {
+    Arrays.fill(cells, sumsOffset, cells.length, 0);
     for (int nodeIndex = 0; nodeIndex < snapshot.nodeCount(); nodeIndex++) {
       for (int word = 0; word < wordCount; word++) {
-        addWeight(result, word, getWord(nodeIndex, word), snapshot.getWeight(nodeIndex));
+        addWeight(word, getWord(nodeIndex, word), snapshot.getWeight(nodeIndex));
       }
     }
-    return result;
+    hasSums = true;
   }
 
-  private static void addWeight(int[] sums, int word, long choices, int weight) {
-    int offset = 4 * NUMBERS_PER_WORD * word;
+  private void addWeight(int word, long choices, long weight) {
+    long[] sums = cells;
+    int offset = sumsOffset + SUMS_PER_WORD * word;
     long marks = markBallots(choices);
-    long otherThanYes = markBallots(choices ^ ALL_MARKS);
-    if (Long.bitCount(otherThanYes) <= NUMBERS_PER_WORD - MIN_UNIFORM_COUNT) {
-      sums[offset] += weight;
-      marks &= otherThanYes;
-      for (; otherThanYes != 0; otherThanYes &= otherThanYes - 1) {
-        sums[offset + 2 * Long.numberOfTrailingZeros(otherThanYes) + 1] -= weight;
+    long yesMarks = marks & ~(choices >>> 1);
+    if (Long.bitCount(yesMarks) >= MIN_DENSE_COUNT) {
+      for (int column = 0; column < LANE_SIZE; column++) {
+        sums[offset + column] += (yesMarks >>> (2 * column) & LANE_MARKS) * weight;
       }
+      marks ^= yesMarks;
     }
     for (; marks != 0; marks &= marks - 1) {
       int shift = Long.numberOfTrailingZeros(marks);
-      sums[offset + 2 * shift + (int) (choices >>> shift & 3)] += weight;
+      int choiceIndex = (int) (choices >>> shift & 3) - 1;
+      sums[offset + LANE_SIZE * choiceIndex + (shift >> 1 & (LANE_SIZE - 1))] +=
+          weight << (shift & Integer.SIZE);
     }
   }
 

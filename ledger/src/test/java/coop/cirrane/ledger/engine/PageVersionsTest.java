@@ -1,0 +1,83 @@
+package coop.cirrane.ledger.engine;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.sun.management.ThreadMXBean;
+import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.range.RangeRecord;
+import coop.cirrane.ledger.page.PageView;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The versions of a page share arrays and readers, which no state may notice. */
+class PageVersionsTest {
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+  private static long openPage(EngineChain chain, int size) {
+    return chain.openProposals(
+        Stream.generate(() -> chain.createPlainProposal(60_000))
+            .limit(size)
+            .toArray(SignedProposal[]::new));
+  }
+
+  @Test
+  void blocksReuseTheArraysOfReplacedTallies() {
+    int nodeCount = 200;
+    int pageSize = 640;
+    EngineChain chain =
+        EngineChain.createFenced(IntStream.generate(() -> 1).limit(nodeCount).toArray());
+    long number = openPage(chain, pageSize);
+    long byteCount = 0;
+    for (int nodeIndex = 0; nodeIndex < 5; nodeIndex++) {
+      RangeRecord record = chain.signRecord(number, "y", nodeIndex);
+      BlockExecutor block = chain.startBlock();
+      long startByteCount = THREADS.getCurrentThreadAllocatedBytes();
+      assertEquals(Optional.empty(), block.addRecord(record));
+      byteCount = THREADS.getCurrentThreadAllocatedBytes() - startByteCount;
+      chain.commit(block.build(chain.getState().view() + 1, 0));
+    }
+    assertTrue(byteCount < nodeCount * pageSize / 4 / 2, "allocated bytes: " + byteCount);
+    assertEquals(5, chain.getState().findPage(number).orElseThrow().getWeight(0, Choice.YES));
+  }
+
+  @Test
+  void anAbandonedBlockContinuesWithoutChangingTheFinalTallies() {
+    EngineChain chain = EngineChain.createFenced(1, 1, 1, 1, 1, 1, 1, 1, 1, 1);
+    long number = openPage(chain, 2);
+    chain.vote(number, "y-", 0);
+    BlockExecutor abandoned = chain.startBlock();
+    assertEquals(
+        Optional.of(RecordRefusal.NOTHING_NEW),
+        abandoned.addRecord(chain.signRecord(number, "y-", 0)));
+    chain.vote(number, "y-", 1);
+    chain.vote(number, "y-", 2);
+    assertEquals(Optional.empty(), abandoned.addRecord(chain.signRecord(number, "nn", 3)));
+    chain.vote(number, "-y", 4);
+    PageView page = chain.getState().findPage(number).orElseThrow();
+    assertEquals(
+        List.of(3L, 0L, 1L, 0L),
+        List.of(
+            page.getWeight(0, Choice.YES),
+            page.getWeight(0, Choice.NO),
+            page.getWeight(1, Choice.YES),
+            page.getWeight(1, Choice.NO)));
+    assertEquals(Choice.BLANK, page.getRecordedChoice(3, 0));
+  }
+
+  @Test
+  void assessesEachRecordAtItsOwnTime() {
+    EngineChain chain = EngineChain.createFenced(1, 1, 1, 1);
+    RangeRecord record = chain.signRecord(openPage(chain, 1), "y", 0);
+    EngineState state = chain.getState();
+    long deadlineMs = chain.getTimeMs() + 60_000;
+    assertEquals(Optional.empty(), state.checkRecord(record, deadlineMs));
+    assertEquals(Optional.of(RecordRefusal.NOTHING_NEW), state.checkRecord(record, deadlineMs + 1));
+    assertEquals(Optional.empty(), state.checkRecord(record, deadlineMs - 1));
+  }
+}
