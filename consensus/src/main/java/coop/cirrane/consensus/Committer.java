@@ -103,6 +103,7 @@ final class Committer {
     shared.offenses.onCommitted(executed);
 
     shared.blockClock.onCommitted();
+    shared.clientShare.onCommitted(block.header().batchSize());
     shared.fence.onCommitted(executed, head.isPresent());
     shared.recovery.onCommitted(block, head);
     replica.listener().onCommitted(executed, head);

@@ -102,7 +102,7 @@ final class EpochInstance {
     pacemaker =
         new Pacemaker(context, certificates, tree, shared.viewTimeout, shared.windowHistory);
     certificateReceiver = new CertificateReceiver(context, shared, certificates, pacemaker);
-    availability = new Availability(context, certificates, shared.clockProbe);
+    availability = new Availability(context, certificates, shared.clockProbe, shared.clientShare);
     fetcher = new BlockFetcher(context, certificates, tree, pacemaker);
     relay = new Relay(context, certificates, tree, availability);
     receiver =
@@ -177,6 +177,7 @@ final class EpochInstance {
     (finalized instanceof EngineState state ? state.findHeader() : head.map(Head::header))
         .filter(header -> header.epoch() == epochNumber)
         .ifPresent(header -> terms.restore(header, this::findStoredHeader));
+    findBoundaryLeader(finalized).ifPresent(terms::setFirstLeader);
     head.ifPresent(latest -> terms.onFinalized(latest.header().view()));
     for (JournalRecord.SignedVote vote : recovery.getHistory().getVotes(epochNumber)) {
       vote.notarization()
@@ -191,6 +192,23 @@ final class EpochInstance {
     }
     pacemaker.updateView();
     context.setTargets(pacemaker.computeTargets());
+  }
+
+  /** Returns the leader of the last block, if that closed the previous epoch and it remains. */
+  private Optional<Integer> findBoundaryLeader(LedgerState finalized) {
+    Optional<BlockHeader> header =
+        finalized instanceof EngineState state ? state.findHeader() : Optional.empty();
+    return header
+        .filter(BlockHeader::closesEpoch)
+        .flatMap(
+            boundary ->
+                context
+                    .replica
+                    .ledger()
+                    .findEpoch(boundary.epoch())
+                    .map(closed -> closed.snapshot().getNode(boundary.leaderIndex()).nodeId()))
+        .map(context.epoch.snapshot()::indexOf)
+        .filter(leaderIndex -> leaderIndex >= 0);
   }
 
   private Optional<BlockHeader> findStoredHeader(long height) {
@@ -210,6 +228,7 @@ final class EpochInstance {
     if (recovery.isComplete()) {
       enableSigning(0);
     }
+    pipeline.runTick(); // The first leader needs its stream key before the first tick.
     context.scheduleAdvance();
   }
 

@@ -81,6 +81,7 @@ public final class Replica {
    * rate.
    */
   public Optional<Rejection> submitProposal(SignedProposal proposal, boolean isLowRate) {
+    getLoop().getShared().clientShare.onProposalSubmitted();
     return submitToOutbox(outbox -> outbox.addProposal(proposal, isLowRate));
   }
 

@@ -7,6 +7,7 @@ import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.StepDelays;
 import coop.cirrane.consensus.mempool.Outbox;
 import coop.cirrane.consensus.pacing.BlockClock;
+import coop.cirrane.consensus.pacing.ClientShare;
 import coop.cirrane.consensus.pacing.ClockProbe;
 import coop.cirrane.consensus.pacing.ViewTimeout;
 import coop.cirrane.consensus.pacing.WindowHistory;
@@ -33,6 +34,7 @@ final class SharedComponents {
   final ClockProbe clockProbe;
   final ViewTimeout viewTimeout;
   final WindowHistory windowHistory = new WindowHistory();
+  final ClientShare clientShare = new ClientShare();
   final ForkDetector forkDetector;
   final ChainSync chainSync;
   final OffenseDetector offenses;

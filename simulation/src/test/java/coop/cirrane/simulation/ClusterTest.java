@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.Replica;
+import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.consensus.protocol.SubmittedRecord;
@@ -167,6 +168,16 @@ abstract class ClusterTest {
     Schedule schedule = cluster.getSchedule();
     return schedule.getLeader(window + (schedule.getTerms().isContinued(window + 1) ? 2 : 1))
         == node.getIndex();
+  }
+
+  /** Makes the last active node object to the current term. */
+  void objectToTerm() {
+    ReplicaStatus status = cluster.getNewestStatus();
+    Message objection = new Message.Objection(status.epoch(), Views.getWindow(status.view()));
+    String senderId = cluster.getActiveNodes().getLast().getId();
+    for (SimulatedNode node : cluster.getActiveNodes()) {
+      node.execute(replica -> replica.onMessage(senderId, objection));
+    }
   }
 
   /** Ends windows until {@code condition} holds for the leader. */

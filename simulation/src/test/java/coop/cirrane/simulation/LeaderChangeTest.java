@@ -65,11 +65,7 @@ class LeaderChangeTest extends ClusterTest {
   /** Like {@link #submitFor}, and one node objects to every term. */
   private void submitAndObjectFor(Duration duration) {
     for (long elapsedMs = 0; elapsedMs < duration.toMillis(); elapsedMs += 10) {
-      Message objection = new Message.Objection(0, getWindow());
-      String senderId = cluster.getActiveNodes().getLast().getId();
-      for (SimulatedNode node : cluster.getActiveNodes()) {
-        node.execute(replica -> replica.onMessage(senderId, objection));
-      }
+      objectToTerm();
       submitFor(Duration.ofMillis(10));
     }
   }

@@ -17,11 +17,14 @@ import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.simulation.cluster.Behavior;
+import coop.cirrane.simulation.cluster.CostModel;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import coop.cirrane.simulation.cluster.SimulatedNode;
+import coop.cirrane.simulation.cluster.Slowdowns;
 import coop.cirrane.simulation.scenario.Configs;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -157,6 +160,57 @@ class LeaderTermTest extends ClusterTest {
     submitForWindows(1);
     assertNotEquals(leader, cluster.getLeader());
     assertEquals(nullifiedCount, countNullifiedWindows(leader));
+  }
+
+  @Test
+  void theLeaderOfABoundaryBlockLeadsTheNextEpoch() {
+    startCluster();
+    SimulatedNode leader = cluster.getLeader();
+    for (int epochNumber = 1; epochNumber <= 4; epochNumber++) {
+      client.submitWeightChange(cluster.getNode(epochNumber), 11, LIFETIME);
+      runUntilEpoch(epochNumber);
+      advanceSeconds(1);
+      assertEquals(leader, cluster.getLeader());
+    }
+  }
+
+  @Test
+  void aBusyNodeWithMostOfTheClientsHandsOver() {
+    start(createOptions(1, 10).setCosts(CostModel.ONE_CORE));
+    rotateUntilSuccessorDiffers();
+    submitForWindows(3);
+    SimulatedNode leader = cluster.getLeader();
+    long nullifiedCount = countNullifiedWindows(leader);
+
+    for (int count = 0; count < 3_000 && cluster.getLeader().equals(leader); count++) {
+      SignedProposal proposal =
+          client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME);
+      leader.execute(replica -> replica.submitProposal(proposal));
+      cluster.advanceTime(Duration.ofMillis(1));
+    }
+
+    assertNotEquals(leader, cluster.getLeader());
+    assertEquals(
+        Optional.of("it serves a large share of the clients"), leader.getStatus().declineReason());
+    assertEquals(nullifiedCount, countNullifiedWindows(leader));
+  }
+
+  @Test
+  void theBlockIntervalGrowsWithTheLoad() {
+    start(createOptions(1, 4).setCosts(CostModel.ONE_CORE));
+    long fastMs = measureWindowMs();
+    cluster.getNodes().forEach(node -> Slowdowns.setCpuPercent(node, 20));
+    long slowMs = measureWindowMs();
+
+    assertTrue(fastMs < 40 * Views.WINDOW_LENGTH, "a window took " + fastMs + " ms");
+    assertTrue(slowMs > fastMs * 5 / 4, "windows took " + fastMs + " and " + slowMs + " ms");
+  }
+
+  private long measureWindowMs() {
+    submitForWindows(3);
+    long startMs = cluster.getWallTimeMs();
+    submitForWindows(1);
+    return cluster.getWallTimeMs() - startMs;
   }
 
   @Test

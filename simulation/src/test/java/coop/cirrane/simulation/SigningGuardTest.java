@@ -78,13 +78,25 @@ class SigningGuardTest extends ClusterTest {
   void aBlockOfTheNextWindowGetsNoBallotUntilThatWindowStarts() {
     start(createOptions(1, 4).setBehavior(0, SCRIPTED));
     rotateLeaderUntil(leader -> leader.isHonest() && getNextLeaderIndex() == 0);
-    recordMessages();
+    SimulatedNode leader = cluster.getLeader();
+    // Nodes take a successor's block once the term ends. Its nullification forms only later.
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, _, message) -> {
+              sentMessages.add(new Sent(sender, message));
+              return sender.equals(leader)
+                  ? message instanceof Message.Vote
+                  : !carries(message, VoteKind.NULLIFY);
+            });
+    leader.execute(Replica::yieldLeadership);
+    cluster.advanceTime(Duration.ofMillis(100));
 
     Block block = sendBlock(Views.getFirstView(getCurrentWindow() + 1));
     cluster.advanceTime(Duration.ofMillis(300));
     assertFalse(hasHonestBallot());
 
-    cluster.getLeader().execute(Replica::yieldLeadership);
+    recordMessages();
     advanceSeconds(1);
     assertTrue(hasHonestVote(block));
     assertTrue(hasHonestBallot());

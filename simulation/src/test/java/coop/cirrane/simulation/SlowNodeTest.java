@@ -3,8 +3,9 @@ package coop.cirrane.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import coop.cirrane.consensus.host.Tuning;
-import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
@@ -51,9 +52,11 @@ class SlowNodeTest extends ClusterTest {
     }
   }
 
+  private final SetMultimap<Integer, Long> scheduledWindows = HashMultimap.create();
+
   /**
-   * Submits to {@code node} every 20 ms, and returns the longest time to a decision's block. A
-   * refusal counts as infinite.
+   * Keeps all terms short. Submits to {@code node} every 20 ms, and returns the longest time to a
+   * decision's block. A refusal counts as infinite.
    */
   private long measureMaxLatencyMs(SimulatedNode node, Duration duration) {
     Map<SignedProposal, Long> submittedMs = new LinkedHashMap<>();
@@ -67,6 +70,9 @@ class SlowNodeTest extends ClusterTest {
               replica
                   .submitProposal(proposal)
                   .ifPresentOrElse(rejections::add, () -> submittedMs.put(proposal, startMs)));
+      objectToTerm();
+      scheduledWindows.put(
+          cluster.getLeader().getIndex(), Views.getWindow(cluster.getNewestStatus().view()));
       cluster.advanceTime(Duration.ofMillis(20));
     }
     long maxLatencyMs = rejections.isEmpty() ? 0 : Long.MAX_VALUE;
@@ -119,10 +125,9 @@ class SlowNodeTest extends ClusterTest {
             .map(block -> Views.getWindow(block.view()))
             .distinct()
             .toList();
-    Schedule schedule = cluster.getSchedule();
     List<Long> ownWindows =
         LongStream.range(windows.getFirst(), windows.getLast())
-            .filter(window -> schedule.getLeader(window) == 0)
+            .filter(window -> scheduledWindows.containsEntry(0, window))
             .boxed()
             .toList();
     long ledCount = ownWindows.stream().filter(windows::contains).count();

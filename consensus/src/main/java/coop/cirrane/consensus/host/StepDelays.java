@@ -39,6 +39,9 @@ public final class StepDelays {
   /** Likewise the time in steps, while this node did not lead. */
   private double recentBusyMs;
 
+  /** Likewise the time in all steps. */
+  private double recentLoadMs;
+
   /** The time in steps since the last sample of a tick's delay. */
   private long unsampledBusyMs;
 
@@ -81,6 +84,7 @@ public final class StepDelays {
     long newStalledTimeMs = host.getStalledTimeMs();
     double decay = Math.exp(-(double) elapsedMs / Tuning.STALL_MEMORY_MS);
     recentBusyMs *= isLeader ? 1 : decay;
+    recentLoadMs *= decay;
     recentStalledMs =
         recentStalledMs * decay
             + Math.min(newStalledTimeMs - stalledTimeMs, Tuning.MAX_TICK_DELAY_MS);
@@ -91,6 +95,7 @@ public final class StepDelays {
   public void onStepEnded(long durationMs) {
     long busyMs = isLeader ? 0 : Math.min(durationMs, Tuning.MAX_TICK_DELAY_MS);
     recentBusyMs += busyMs;
+    recentLoadMs += Math.min(durationMs, Tuning.MAX_TICK_DELAY_MS);
     unsampledBusyMs += busyMs;
     if (unsampledBusyMs > viewTimeoutMs) {
       addThreadDelay(unsampledBusyMs);
@@ -101,6 +106,11 @@ public final class StepDelays {
   /** Returns the part of its recent time as a follower that the replica spent in steps. */
   public int getBusyPercent() {
     return (int) (100 * recentBusyMs / Tuning.STALL_MEMORY_MS);
+  }
+
+  /** Like {@link #getBusyPercent}, and includes the time as a leader. */
+  public int getLoadPercent() {
+    return (int) Math.min(100, 100 * recentLoadMs / Tuning.STALL_MEMORY_MS);
   }
 
   /** Returns whether this process lately could not run for over a quarter of the time. */

@@ -64,11 +64,17 @@ public final class Tuning {
   /** A rejoin ends no younger window, so that fences cannot shorten honest windows. */
   public static final long MIN_WINDOW_MS = 1_000;
 
-  /** The block interval is this, plus 1 ms per {@link #NODES_PER_INTERVAL_MS} nodes. */
+  /** The least block interval is this, plus 1 ms per {@link #NODES_PER_INTERVAL_MS} nodes. */
   public static final long MIN_BLOCK_INTERVAL_MS = 25;
 
-  /** At 600 nodes, 45 ms left leaders no idle time and raised the p99 (journal/block-pacing.md). */
-  public static final long MAX_BLOCK_INTERVAL_MS = 70;
+  /** The interval of a leader without idle time. See journal/block-pacing.md. */
+  public static final long MAX_BLOCK_INTERVAL_MS = 120;
+
+  /** From this share of busy time in a leader's replica thread on, its block interval grows. */
+  public static final int PACED_LOAD_PERCENT = 40;
+
+  /** Below this share, leading leaves enough of a core to the node's other work. */
+  public static final int MIN_LOADED_PERCENT = 15;
 
   /** From a build to its notarization in the reference network, while cores have time to spare. */
   public static final long PROMPT_NOTARIZATION_MS = 90;
@@ -80,7 +86,7 @@ public final class Tuning {
   public static final int SMALL_BLOCK_BYTES = 2 << 10;
 
   /** Each block costs a collector a message from every node. */
-  public static final int NODES_PER_INTERVAL_MS = 10;
+  public static final int NODES_PER_INTERVAL_MS = 24;
 
   // Escalation.
 

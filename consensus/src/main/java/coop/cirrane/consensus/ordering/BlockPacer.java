@@ -29,6 +29,7 @@ final class BlockPacer {
   private long readUntilMs = ReplicaContext.NEVER_MS;
 
   private boolean isLastBlockSmall;
+  private int lastBatchSize;
 
   /** The recent time from the start of a block to its notarization. */
   private double meanNotarizationMs;
@@ -45,13 +46,27 @@ final class BlockPacer {
     this.certificates = certificates;
   }
 
+  /**
+   * Each block costs every node a fixed time, so the interval grows with this node's load, which
+   * includes a follower's work. Full blocks end that, since they would limit the rate.
+   */
   long getBlockIntervalMs() {
+    long minMs = getMinIntervalMs();
+    double load =
+        (double) (context.delays.getLoadPercent() - Tuning.PACED_LOAD_PERCENT)
+            / (100 - Tuning.PACED_LOAD_PERCENT);
+    double freeSpace = 1 - (double) lastBatchSize / Tuning.MAX_BLOCK_PROPOSAL_COUNT;
+    return minMs
+        + Math.round(
+            Math.max(0, Tuning.MAX_BLOCK_INTERVAL_MS - minMs)
+                * Math.clamp(Math.min(load, 2 * freeSpace), 0, 1));
+  }
+
+  private long getMinIntervalMs() {
     int configuredMs = context.replica.config().blockIntervalMs();
     return configuredMs > 0
         ? configuredMs
-        : Math.min(
-            Tuning.MAX_BLOCK_INTERVAL_MS,
-            Tuning.MIN_BLOCK_INTERVAL_MS + context.getNodeCount() / Tuning.NODES_PER_INTERVAL_MS);
+        : Tuning.MIN_BLOCK_INTERVAL_MS + context.getNodeCount() / Tuning.NODES_PER_INTERVAL_MS;
   }
 
   /** Returns whether a further block must wait for a notarization, however long that takes. */
@@ -69,13 +84,13 @@ final class BlockPacer {
     long excessCount = unnotarizedCount + 1 - context.replica.config().pipelineDepth();
     long intervalMs = getBlockIntervalMs();
     if (isLastBlockSmall && excessCount <= 0) {
-      return Math.clamp(Tuning.MIN_BLOCK_INTERVAL_MS / 2, intervalMs / 3, intervalMs / 2);
+      return Math.clamp(Tuning.MIN_BLOCK_INTERVAL_MS / 2, intervalMs * 2 / 5, intervalMs / 2);
     }
     // Late notarizations show busy cores, which fewer blocks relieve.
     long extraMs = Math.round(meanNotarizationMs - Tuning.PROMPT_NOTARIZATION_MS) / 2;
     return Math.max(
-        intervalMs + (builtMsByView.isEmpty() ? 0 : Math.clamp(extraMs, 0, MAX_EXTRA_MS)),
-        (1 + excessCount) * intervalMs);
+        getMinIntervalMs() + (builtMsByView.isEmpty() ? 0 : Math.clamp(extraMs, 0, MAX_EXTRA_MS)),
+        Math.max(1, 1 + excessCount) * intervalMs);
   }
 
   /** Returns the likely time from a block that is built now to the next, which may be the build. */
@@ -113,7 +128,7 @@ final class BlockPacer {
   void startTerm(long usualGapMs) {
     hasWaited = true;
     builtMsByView.clear();
-    long extraMs = Math.min(usualGapMs - getBlockIntervalMs(), MAX_EXTRA_MS);
+    long extraMs = Math.min(usualGapMs - getMinIntervalMs(), MAX_EXTRA_MS);
     meanNotarizationMs = Tuning.PROMPT_NOTARIZATION_MS + 2.0 * extraMs;
   }
 
@@ -135,6 +150,7 @@ final class BlockPacer {
     hasWaited = false;
     readUntilMs = context.getNowMs() + getBlockIntervalMs() / 4;
     builtMsByView.put(block.view(), startMs);
+    lastBatchSize = block.header().batchSize();
     isLastBlockSmall = block.getBodyByteCount() < Tuning.SMALL_BLOCK_BYTES;
   }
 

@@ -8,6 +8,7 @@ import coop.cirrane.consensus.pacing.CatchUpRules;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.CertificateStore;
+import java.util.Optional;
 
 /** Tells all nodes whether this node will lead its current and upcoming windows. */
 public final class Heartbeats {
@@ -22,6 +23,7 @@ public final class Heartbeats {
   private final Proposer proposer;
   private long sentMs = ReplicaContext.NEVER_MS;
   private long lastDeclinedWindow = -1;
+  private long endedTermWindow = -1;
 
   public Heartbeats(
       EpochContext context,
@@ -44,7 +46,18 @@ public final class Heartbeats {
     if (!voter.isEnabled() || !context.leadsWithin(window, Tuning.HEARTBEAT_WINDOW_COUNT)) {
       return;
     }
-    if (lastDeclinedWindow < window + Tuning.UPCOMING_WINDOW_COUNT
+    Optional<String> handoverReason = availability.findHandoverReason();
+    // Unlike a decline, a handover abandons no block in flight.
+    if (context.isLeader(window)
+        && pacemaker.getTermWorkMs() >= Tuning.TERM_WORK_MS
+        && handoverReason.isPresent()
+        && handoverReason.equals(availability.findDeclineReason())) {
+      if (endedTermWindow != pacemaker.getTermWindow()) {
+        endedTermWindow = pacemaker.getTermWindow();
+        context.log("this node ends its term, because " + handoverReason.get());
+        pacemaker.contestTerm();
+      }
+    } else if (lastDeclinedWindow < window + Tuning.UPCOMING_WINDOW_COUNT
         && context.leadsWithin(window, Tuning.UPCOMING_WINDOW_COUNT)) {
       availability.findDeclineReason().ifPresent(reason -> declineWindows(window, reason));
     }

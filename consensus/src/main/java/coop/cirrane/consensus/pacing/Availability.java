@@ -1,6 +1,8 @@
 package coop.cirrane.consensus.pacing;
 
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.host.StepDelays;
+import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.safety.CertificateStore;
 import java.util.Optional;
 
@@ -9,9 +11,15 @@ public final class Availability {
   private final EpochContext context;
   private final CertificateStore certificates;
   private final ClockProbe clockProbe;
+  private final ClientShare clientShare;
   private long caughtUpMs;
 
-  public Availability(EpochContext context, CertificateStore certificates, ClockProbe clockProbe) {
+  public Availability(
+      EpochContext context,
+      CertificateStore certificates,
+      ClockProbe clockProbe,
+      ClientShare clientShare) {
+    this.clientShare = clientShare;
     this.context = context;
     this.certificates = certificates;
     this.clockProbe = clockProbe;
@@ -30,6 +38,18 @@ public final class Availability {
         && context.getNowMs() - caughtUpMs >= context.replica.config().viewTimeoutMs();
   }
 
+  /** Returns why other nodes would lead better, although this one still can. */
+  public Optional<String> findHandoverReason() {
+    if (context.delays.isOftenStalled()) {
+      return Optional.of("its process is often stalled");
+    }
+    // The receipts of those clients would share a core with the leader's work.
+    return clientShare.isLarge(context.getNodeCount())
+            && context.delays.getLoadPercent() >= Tuning.MIN_LOADED_PERCENT
+        ? Optional.of("it serves a large share of the clients")
+        : Optional.empty();
+  }
+
   /** Returns why this node leaves its windows to others, if it does. */
   public Optional<String> findDeclineReason() {
     if (isBehind()) {
@@ -41,9 +61,6 @@ public final class Availability {
     if (clockProbe.isLinkSlow()) {
       return Optional.of("its round trips to peers exceed the view timeout");
     }
-    if (context.delays.isOftenStalled()) {
-      return Optional.of("its process is often stalled");
-    }
     // Once its window has begun, the leader's own pace is the better guide.
     if (clockProbe.isBusierThanPeers() && !context.isLeader(certificates.getCurrentWindow())) {
       return Optional.of("it is much busier than its peers");
@@ -51,12 +68,15 @@ public final class Availability {
     return context
         .delays
         .findSlowResource()
+        // In an overload every node would decline, and each skipped window adds to the backlog.
+        .filter(resource -> resource != StepDelays.Resource.CPU || !clockProbe.isClusterBusy())
         .map(
             resource ->
                 switch (resource) {
                   case SIGNER -> "its signer is slow";
                   case DISK -> "its disk is slow";
                   case CPU -> "it is short of CPU time";
-                });
+                })
+        .or(this::findHandoverReason);
   }
 }

@@ -36,6 +36,7 @@ public final class ClockProbe {
   private long offsetMs;
   private boolean hasUnacceptedStep;
   private long overloadedMs = ReplicaContext.NEVER_MS;
+  private boolean isClusterBusy;
 
   public ClockProbe(
       ReplicaContext replica, ViewTimeout timeout, StepDelays delays, BlockClock clock) {
@@ -64,6 +65,11 @@ public final class ClockProbe {
   /** Returns whether the last round found this node too busy to lead, and the others less so. */
   public boolean isBusierThanPeers() {
     return replica.getNowMs() - overloadedMs < Tuning.CLOCK_PROBE_ROUND_MS;
+  }
+
+  /** Returns whether a third of the weight was too busy to lead in the last round. */
+  public boolean isClusterBusy() {
+    return isClusterBusy;
   }
 
   /** Nodes that start together must not ask the heavy nodes at the same moment. */
@@ -172,6 +178,7 @@ public final class ClockProbe {
     evaluateClock(answers);
     timeout.setRoundTripMs(answers.findSupportedValue(Sample::roundTripMs));
     long usualPercent = answers.findSupportedValue(Sample::busyPercent);
+    isClusterBusy = usualPercent > MAX_BUSY_PERCENT * 3 / 2;
     // Faulty nodes could lower that value if few honest ones have answered.
     if (delays.getBusyPercent() > Math.max(MAX_BUSY_PERCENT, usualPercent * 4 / 3)
         && answers.haveTwoThirdsAnswered()) {

@@ -44,6 +44,7 @@ public final class Terms {
   private long committedView = Views.BASE_VIEW;
   private long committedWindow = Views.getWindow(Views.BASE_VIEW);
   private int committedLeaderIndex;
+  private int firstLeaderIndex = -1;
 
   /** The first window of the term that holds {@link #committedWindow}. */
   private long committedTermWindow = committedWindow;
@@ -79,6 +80,9 @@ public final class Terms {
     if (termWindow == committedTermWindow && committedView != Views.BASE_VIEW) {
       return committedLeaderIndex;
     }
+    if (termWindow == 0 && firstLeaderIndex >= 0) {
+      return firstLeaderIndex;
+    }
     if (termWindow - committedWindow > MAX_UNCOMMITTED_WINDOW_COUNT) {
       return drawLeader.applyAsInt(termWindow);
     }
@@ -87,6 +91,11 @@ public final class Terms {
         termWindow
             - (cycleStart <= committedWindow ? continuedCount : 0)
             - continuedWindows.subSet(cycleStart, termWindow).size());
+  }
+
+  /** Replaces the first draw with the leader of the previous epoch, whose code is warm. */
+  public void setFirstLeader(int nodeIndex) {
+    firstLeaderIndex = nodeIndex;
   }
 
   /** Returns the first window of the term that holds {@code window}. */

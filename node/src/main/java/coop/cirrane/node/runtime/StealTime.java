@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** Reads the time for which a hypervisor has kept this process's CPUs from running. */
-final class StealTime {
+public final class StealTime {
   /** The unit of /proc/stat is USER_HZ. See proc_stat(5). */
   private static final double TICKS_PER_SECOND = 100;
 
@@ -18,7 +18,7 @@ final class StealTime {
   private StealTime() {}
 
   /** Returns NaN on a system without /proc. */
-  static double readSeconds() {
+  public static double readSeconds() {
     try {
       return parseSeconds(
           Files.readAllLines(Path.of("/proc/self/status")),
