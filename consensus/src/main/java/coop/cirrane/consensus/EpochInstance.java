@@ -314,7 +314,7 @@ final class EpochInstance {
     Block block = executed.block();
     certificates.onCommitted(block.view());
     context.schedule.getTerms().onCommitted(block.view(), block.header().leaderIndex());
-    monitor.onCommitted();
+    monitor.onCommitted(block.header());
     tree.prune();
     caster.onCommitted(executed);
     submissions.onCommitted(block, head);

@@ -16,6 +16,7 @@ import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.Views;
+import coop.cirrane.simulation.byzantine.StallingLeader;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.CostModel;
 import coop.cirrane.simulation.cluster.NodeProcess;
@@ -211,6 +212,21 @@ class LeaderTermTest extends ClusterTest {
     long startMs = cluster.getWallTimeMs();
     submitForWindows(1);
     return cluster.getWallTimeMs() - startMs;
+  }
+
+  @Test
+  void emptyBlocksRenewNoTerm() {
+    start(createOptions(1, 7).setBehavior(0, new StallingLeader()));
+    while (cluster.getLeader().isHonest()) {
+      cluster.getLeader().execute(Replica::yieldLeadership);
+      cluster.advanceTime(Duration.ofMillis(200));
+    }
+    long height = getCommittedHeight();
+    long window = Views.getWindow(getView());
+
+    cluster.runUntil(
+        "the term ends", Duration.ofMillis(2_500), () -> Views.getWindow(getView()) > window);
+    assertTrue(getCommittedHeight() > height + 2);
   }
 
   @Test

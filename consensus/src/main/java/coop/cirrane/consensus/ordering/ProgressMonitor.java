@@ -10,6 +10,7 @@ import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.consensus.sync.BlockFetcher;
 import coop.cirrane.consensus.sync.CertificateFetcher;
+import coop.cirrane.core.block.BlockHeader;
 
 /** Does what a timer triggers: nullify votes, resends and requests for what is missing. */
 public final class ProgressMonitor {
@@ -51,9 +52,12 @@ public final class ProgressMonitor {
         .ifPresent(due -> voter.nullify(due.view(), due.reason()));
   }
 
-  /** A commit gives the leader more time, unless it has left something undone. */
-  public void onCommitted() {
-    if (!escalatedInput.isPresent() && !consents.hasRequiredWeight() && !hasOverdueExpiry()) {
+  /** A commit of inputs gives the leader more time, unless it has left something undone. */
+  public void onCommitted(BlockHeader header) {
+    if (!header.hasEmptyBody()
+        && !escalatedInput.isPresent()
+        && !consents.hasRequiredWeight()
+        && !hasOverdueExpiry()) {
       pacemaker.renewTerm();
     }
   }
