@@ -16,6 +16,9 @@ Four nodes, `unanimous` at 7/s, 15 s of one node, one run each. A decision takes
 
 Half of the 31 KB are the zeros of the block log's first files, which it then reuses.
 
+The first version wrote heap buffers, and leaked 185 MB in two minutes of the peak: JDK 25 drops a cached temporary buffer without freeing it if it is not aligned.
+Native memory tracking showed it. Each thread now has one aligned buffer.
+
 `fallocate` in place of the zeros was not built: each sync would then write the file system's journal, which no counter of the process shows.
 
 ## Syncs per block

@@ -41,6 +41,12 @@ public final class AppendLog implements Closeable {
   private static final int MAX_SPARE_BYTES = 16 << 20;
 
   private static final ScratchWriter PAYLOAD_BUFFER = new ScratchWriter();
+
+  /** JDK 25 leaks a temporary buffer for each write of a heap buffer with {@code O_DIRECT}. */
+  private static final ThreadLocal<ByteBuffer> ALIGNED_BUFFER =
+      ThreadLocal.withInitial(
+          () -> ByteBuffer.allocateDirect(BUFFER_BYTES + PAGE_BYTES).alignedSlice(PAGE_BYTES));
+
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final Path file;
@@ -174,7 +180,7 @@ public final class AppendLog implements Closeable {
       writePages(payload.asByteBuffer());
       if (getByteCount() > fileSize && payload.size() < BUFFER_BYTES / 4) {
         // The next appends overwrite these zeros, so their syncs need no metadata write.
-        DurableFiles.writeFully(channel, ByteBuffer.allocate(BUFFER_BYTES), getByteCount());
+        writeAligned(ByteBuffer.allocate(BUFFER_BYTES), getByteCount());
         fileSize = getByteCount() + BUFFER_BYTES;
       }
       channel.force(false);
@@ -230,8 +236,12 @@ public final class AppendLog implements Closeable {
         LogPage.addToParity(parity, LogPage.getBody(page));
         header.writeHeader(page, pageCount);
       }
-      DurableFiles.writeFully(channel, buffer.flip(), fileOffset);
+      writeAligned(buffer.flip(), fileOffset);
     }
+  }
+
+  private void writeAligned(ByteBuffer pages, long fileOffset) throws IOException {
+    DurableFiles.writeFully(channel, ALIGNED_BUFFER.get().clear().put(pages).flip(), fileOffset);
   }
 
   /** Moves bytes from {@code source} to {@code body}, and fills the rest with zeros. */
