@@ -16,6 +16,7 @@ import coop.cirrane.simulation.byzantine.MessageMutator;
 import coop.cirrane.simulation.byzantine.QuotaFiller;
 import coop.cirrane.simulation.byzantine.Replayer;
 import coop.cirrane.simulation.byzantine.StateLiar;
+import coop.cirrane.simulation.byzantine.TermObjector;
 import coop.cirrane.simulation.byzantine.ViewSkippingLeader;
 import coop.cirrane.simulation.byzantine.WindowEnder;
 import coop.cirrane.simulation.byzantine.WithholdingCollector;
@@ -23,8 +24,9 @@ import coop.cirrane.simulation.byzantine.WithholdingRelay;
 import coop.cirrane.simulation.cluster.Behavior;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
-/** Stacks of the simulator's behaviors that a real process can run. */
+/** Stacks of the simulator's behaviors that a real process can run. Each also objects to terms. */
 public enum Attack {
   DELAYING_LEADER(() -> new AdaptiveLeader(_ -> AdaptiveLeader.Strategy.planLongestDelay())),
   ADAPTIVE_LEADER(AdaptiveLeader::new, WindowEnder::new, StateLiar::new),
@@ -49,6 +51,8 @@ public enum Attack {
   }
 
   Behavior createBehavior() {
-    return CombinedBehavior.combine(factories.stream().map(Supplier::get).toList());
+    return CombinedBehavior.combine(
+        Stream.concat(factories.stream().map(Supplier::get), Stream.of(new TermObjector()))
+            .toList());
   }
 }

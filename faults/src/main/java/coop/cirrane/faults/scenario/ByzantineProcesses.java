@@ -30,6 +30,7 @@ final class ByzantineProcesses implements AutoCloseable {
 
   private final Map<String, Process> processes = new ConcurrentHashMap<>();
   private final Map<String, Long> earlierLineCounts = new HashMap<>();
+  private final Map<String, Long> earlierIgnoreCounts = new HashMap<>();
   private final Run run;
   private final Thread killOnExit = new Thread(this::killProcesses);
 
@@ -40,6 +41,7 @@ final class ByzantineProcesses implements AutoCloseable {
       run.history.append(new Event.Byzantine(run.history.getTimeNs(), nodeId, Json.toName(attack)));
       Path logFile = run.network.getLogFile(nodeId);
       earlierLineCounts.put(nodeId, countActivityLines(nodeId));
+      earlierIgnoreCounts.put(nodeId, countIgnoreLines(nodeId));
       List<String> command = new ArrayList<>();
       command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
       ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
@@ -77,11 +79,20 @@ final class ByzantineProcesses implements AutoCloseable {
         .allMatch(earlier -> countActivityLines(earlier.getKey()) > earlier.getValue());
   }
 
+  /** Returns whether each process is ignored by an honest node, which drops its objections. */
+  boolean areAllIgnored() {
+    return earlierIgnoreCounts.entrySet().stream()
+        .allMatch(earlier -> countIgnoreLines(earlier.getKey()) > earlier.getValue());
+  }
+
   private long countActivityLines(String faultyId) {
-    return countLines(faultyId, ByzantineNode.READY_TEXT)
-        + run.nodeIds.stream()
-            .mapToLong(nodeId -> countLines(nodeId, "ignoring " + faultyId + " for the rest"))
-            .sum();
+    return countLines(faultyId, ByzantineNode.READY_TEXT) + countIgnoreLines(faultyId);
+  }
+
+  private long countIgnoreLines(String faultyId) {
+    return run.nodeIds.stream()
+        .mapToLong(nodeId -> countLines(nodeId, "ignoring " + faultyId + " for the rest"))
+        .sum();
   }
 
   private long countLines(String nodeId, String text) {

@@ -2,9 +2,8 @@ package coop.cirrane.faults.scenario;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import coop.cirrane.consensus.protocol.Schedule;
+import coop.cirrane.core.api.NodeDiagnostics;
 import coop.cirrane.core.entry.Entry;
-import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.evidence.OffenseKind;
 import coop.cirrane.core.vote.Views;
@@ -12,13 +11,17 @@ import coop.cirrane.faults.byzantine.Attack;
 import coop.cirrane.testbed.devnet.DevnetNode;
 import coop.cirrane.testbed.votes.VotePattern;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.LongStream;
 
 /** Scenarios in which the nodes without an honest process run the simulator's behaviors. */
 final class ByzantineScenarios {
   private static final int MIN_FAULTY_WINDOW_COUNT = 3;
+
+  /** Ignored nodes cannot end a term. Without terms, they would lead 3 of this many windows. */
+  private static final int IGNORED_WINDOW_COUNT = 16;
 
   /** For a proposal that needs no ballot of a faulty node. */
   private static final Duration MAX_DECISION_TIME = Duration.ofSeconds(10);
@@ -81,19 +84,24 @@ final class ByzantineScenarios {
     try (ByzantineProcesses processes = new ByzantineProcesses(run, faultyIds, attack)) {
       run.awaitCommits();
       run.waitUntil("each faulty node is ready or ignored with " + attack, processes::areAllActive);
-      long firstWindow = getWindow(run);
-      Epoch epoch = run.recorder.getLatestEpoch();
-      Schedule schedule = new Schedule(epoch);
+      long firstWindow = Views.getWindow(probeHonestNode(run).view());
+      Set<Long> faultyWindows = new HashSet<>();
       run.waitUntil(
-          "faulty nodes have led " + MIN_FAULTY_WINDOW_COUNT + " windows with " + attack,
+          "faulty nodes have led "
+              + MIN_FAULTY_WINDOW_COUNT
+              + " windows with "
+              + attack
+              + ", or are ignored",
           () -> {
             processes.checkRunning();
-            return LongStream.range(firstWindow + 1, getWindow(run))
-                    .mapToObj(
-                        window -> epoch.snapshot().getNode(schedule.getLeader(window)).nodeId())
-                    .filter(faultyIds::contains)
-                    .count()
-                >= MIN_FAULTY_WINDOW_COUNT;
+            NodeDiagnostics status = probeHonestNode(run);
+            long window = Views.getWindow(status.view());
+            if (window > firstWindow && faultyIds.contains(status.leaderId())) {
+              faultyWindows.add(window);
+            }
+            return faultyWindows.stream().filter(led -> led < window).count()
+                    >= MIN_FAULTY_WINDOW_COUNT
+                || (window - firstWindow > IGNORED_WINDOW_COUNT && processes.areAllIgnored());
           });
       run.awaitBallots(run.nodeIds);
       processes.checkRunning();
@@ -109,8 +117,8 @@ final class ByzantineScenarios {
         MAX_DECISION_TIME);
   }
 
-  private static long getWindow(Run run) {
-    return Views.getWindow(run.probeNode(run.nodeIds.getFirst()).orElseThrow().view());
+  private static NodeDiagnostics probeHonestNode(Run run) {
+    return run.probeNode(run.nodeIds.getFirst()).orElseThrow();
   }
 
   private static void requireOffense(Run run, OffenseKind kind) throws Exception {

@@ -71,7 +71,7 @@ public enum BehaviorKind {
       case SKIPS_VIEWS -> new ViewSkippingLeader();
       case STALLS_WINDOWS -> new StallingLeader();
       case LIES_ABOUT_STATE -> new StateLiar();
-      case ENDS_WINDOWS -> new WindowEnder();
+      case ENDS_WINDOWS -> CombinedBehavior.combine(List.of(new WindowEnder(), new TermObjector()));
       case FALSE_REJOINS -> new FalseRejoiner();
       case FILLS_QUOTAS -> new QuotaFiller();
       case FRAGMENTS_BALLOTS ->
