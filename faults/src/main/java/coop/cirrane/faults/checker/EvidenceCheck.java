@@ -66,7 +66,7 @@ final class EvidenceCheck {
             item.entry().index(),
             offense);
         committed.remove(proven);
-        // A record names no epoch, so a boundary can come between its sending and its entry.
+        // A record names no epoch, so boundaries can come between its sending and its entry.
         findProposalNumber(item.evidence())
             .map(ledger::getOpeningEpoch)
             .filter(epoch -> Event.DoubleSign.isProvenBy(epoch, offense.kind(), offense))

@@ -37,11 +37,11 @@ public sealed interface Event {
 
   /** Both claims of an offense were sent. */
   record DoubleSign(long timeNs, String nodeId, long epoch, OffenseKind kind) implements Event {
-    /** A record names no epoch, so a boundary can come between its sending and its entry. */
+    /** A record names no epoch, so boundaries can come between its sending and its entry. */
     public static boolean isProvenBy(long epoch, OffenseKind kind, Entry.Offense offense) {
       return offense.kind() == kind
           && (offense.offenseEpoch() == epoch
-              || (kind == OffenseKind.CONFLICTING_BALLOTS && offense.offenseEpoch() == epoch + 1));
+              || (kind == OffenseKind.CONFLICTING_BALLOTS && offense.offenseEpoch() > epoch));
     }
   }
 

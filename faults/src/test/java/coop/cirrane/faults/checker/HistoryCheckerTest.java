@@ -471,9 +471,10 @@ class HistoryCheckerTest {
 
   @ParameterizedTest(name = "isOpenedBeforeBoundary={0}")
   @ValueSource(booleans = {false, true})
-  void acceptsAnOffenseEntryOfTheNextEpochOnlyOnAProposalOfTheOffensesEpoch(
+  void acceptsAnOffenseEntryOfALaterEpochOnlyOnAProposalOfTheOffensesEpoch(
       boolean isOpenedBeforeBoundary) {
     fixture.events.add(new Event.DoubleSign(0, "node-3", 0, OffenseKind.CONFLICTING_BALLOTS));
+    fixture.changeEpoch("node-3", 25);
     fixture.appendOffense(
         "node-3",
         fixture.signRecordPair(3, isOpenedBeforeBoundary ? 0 : fixture.nextProposalNumber - 1));
