@@ -121,6 +121,16 @@ public final class RecordedBlock {
     return found;
   }
 
+  /** Appends the ballots on {@code number} to {@code ballots}. */
+  public void addBallots(long number, BallotList ballots) {
+    visitBallots(
+        number,
+        (record, choice) -> {
+          var _ = ballots.addBallot(record, choice.ordinal());
+          return true;
+        });
+  }
+
   /** Visits the records with a ballot on {@code number}, in order. */
   void visitBallots(long number, BallotVisitor visitor) {
     int slot = Arrays.binarySearch(numbers.wordIndexes, ChoiceWords.getWordIndex(number));

@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the batches and the records that were last read from stored blocks of rules version 4, and
@@ -31,6 +32,9 @@ final class DecodedBlockCache {
 
   private static final int MAX_BATCH_BYTES = 24 << 20;
   private static final int MAX_HEADER_COUNT = 2_048;
+
+  /** Decoding and indexing a block's records costs as much as this many scans of them. */
+  static final int SCANS_PER_INDEX = 4;
 
   /** The proposals that one block opened. */
   record Batch(BlockHeader header, List<SignedProposal> proposals, Supplier<MerkleTree> tree) {
@@ -48,6 +52,8 @@ final class DecodedBlockCache {
       createCache(MAX_BATCH_BYTES, Batch::estimateByteCount);
   private final Cache<Long, BlockHeader> headersByHeight =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_HEADER_COUNT).build();
+
+  private final Cache<Long, Integer> scanCountsByHeight = createCache(MAX_HEADER_COUNT, _ -> 1);
 
   DecodedBlockCache(DiskLedgerStore store) {
     this.store = store;
@@ -126,6 +132,20 @@ final class DecodedBlockCache {
           return new RecordedBlock(
               header, source.getSnapshot(header.epoch()), readEncodedBody(height).readRecords());
         });
+  }
+
+  /**
+   * Returns the indexed records of a block that passes keep asking for, or else null, and the
+   * caller scans it. So repeated passes cost at most about twice the better of the two ways.
+   */
+  @Nullable RecordedBlock findRepeatedRecords(long height, ChainSource source) {
+    if (recordsByHeight.getIfPresent(height) == null) {
+      if (scanCountsByHeight.asMap().merge(height, 1, Integer::sum) <= SCANS_PER_INDEX) {
+        return null;
+      }
+      scanCountsByHeight.invalidate(height);
+    }
+    return getRecords(height, source);
   }
 
   private <T> T getValue(Cache<Long, T> cache, long height, Supplier<T> decode) {

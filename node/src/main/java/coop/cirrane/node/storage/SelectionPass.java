@@ -8,6 +8,7 @@ import coop.cirrane.core.receipt.BallotTracker;
 import coop.cirrane.core.receipt.ChainSource;
 import coop.cirrane.core.receipt.RecordSelection;
 import coop.cirrane.core.receipt.RecordSelector;
+import coop.cirrane.core.receipt.RecordedBlock;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -86,16 +87,18 @@ final class SelectionPass {
       cursors.add(cursor);
     }
 
+    DecodedBlockCache cache = store.getDecodedBlocks();
     for (long height = findNextHeight(cursors);
         height != NO_HEIGHT;
         height = findNextHeight(cursors)) {
       BlockHeader header = source.getHeader(height);
-      var _ =
-          tracker.addBlock(
-              header,
-              source.getSnapshot(header.epoch()),
-              store.getDecodedBlocks().readEncodedBody(height));
-      addBallots(header, cursors);
+      RecordedBlock indexed = cache.findRepeatedRecords(height, source);
+      if (indexed == null) {
+        var _ =
+            tracker.addBlock(
+                header, source.getSnapshot(header.epoch()), cache.readEncodedBody(height));
+      }
+      addBallots(header, indexed, cursors);
       while (byteCount > MAX_BYTE_COUNT && cursors.size() > 1) {
         Cursor omitted = cursors.removeLast();
         tracker.untrackNumber(omitted.number);
@@ -112,11 +115,18 @@ final class SelectionPass {
     return cursors.stream().mapToLong(cursor -> cursor.nextHeight).min().orElse(NO_HEIGHT);
   }
 
-  /** Advances the cursors that are at the block which the tracker has just scanned. */
-  private void addBallots(BlockHeader header, List<Cursor> cursors) {
+  /**
+   * Advances the cursors that are at a block, which the tracker has scanned unless it is indexed.
+   */
+  private void addBallots(
+      BlockHeader header, @Nullable RecordedBlock indexed, List<Cursor> cursors) {
     BitSet retainedIndexes = new BitSet();
     for (Cursor cursor : cursors) {
       if (cursor.nextHeight == header.height()) {
+        if (indexed != null
+            && header.timestampMs() <= cursor.located.proposal().proposal().deadlineMs()) {
+          indexed.addBallots(cursor.number, cursor.ballots);
+        }
         addByteCount(cursor, cursor.selection.addBlock(header, cursor.ballots, retainedIndexes));
         cursor.advanceHeight();
       }

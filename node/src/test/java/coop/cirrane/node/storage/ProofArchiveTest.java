@@ -25,7 +25,6 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.receipt.BundleReader;
-import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.core.receipt.VerifiedReceipt;
 import coop.cirrane.ledger.DecidedProposal;
@@ -150,7 +149,7 @@ class ProofArchiveTest {
 
   @ParameterizedTest(name = "subscribedPercent={0}")
   @ValueSource(ints = {0, 30, 100})
-  void readsEachBlockOnceForAllRequestsOrPerBundleAndNoneForSubscribedOnes(int subscribedPercent)
+  void readsEachBlockAFewTimesForAllReceiptsAndNoneForSubscribedOnes(int subscribedPercent)
       throws IOException {
     RandomLedger ledger = RandomLedger.create(4, 100);
     Predicate<Digest> isSubscribed = id -> Math.floorMod(id.word0(), 100) < subscribedPercent;
@@ -161,33 +160,26 @@ class ProofArchiveTest {
       LedgerArchive archive = storage.getArchive();
       DecodedBlockCache cache = storage.getStore().getDecodedBlocks();
       BundleStream stream = archive.openBundleStream(UnaryOperator.identity());
-      long requestReadCount = 0;
       for (BlockOutcome outcome : ledger.getChain().listOutcomes()) {
         ledger.copyBlocks(storage.getLedger(), outcome.state().height());
         archive.prepareReceipts(outcome, isSubscribed, isSubscribed).run();
         Head head = archive.findLatestHead().orElseThrow();
         for (DecidedProposal decided : outcome.decisions()) {
           long readCount = cache.getBodyReadCount();
-          Receipt requested = archive.createReceipt(decided.entry().index(), head, 0);
-          requestReadCount += cache.getBodyReadCount() - readCount;
-          boolean isPrepared = isSubscribed.test(requested.proposal().id());
-          long maxReadCount =
-              isPrepared
-                  ? readCount
-                  : cache.getBodyReadCount()
-                      + head.header().height()
-                      - requested.openingHeader().height()
-                      + 1;
           byte[] bundle =
               stream.writeBundle(new TreeSet<>(List.of(decided.entry().index())), head, 0);
           VerifiedReceipt receipt = verifier.verify(reader.readBundle(bundle)).getFirst();
           assertEquals(decided.entry(), receipt.entry());
-          assertTrue(cache.getBodyReadCount() <= maxReadCount, "entry " + receipt.entry().index());
+          assertTrue(
+              !isSubscribed.test(receipt.proposalId()) || cache.getBodyReadCount() == readCount,
+              "entry " + receipt.entry().index());
         }
       }
       // A paused test can see blocks expire, but not once per receipt.
       assertTrue(ledger.getChain().getState().ledgerSize() > 3 * ledger.getHeight());
-      assertTrue(requestReadCount <= 3 * ledger.getHeight(), "" + requestReadCount);
+      assertTrue(
+          cache.getBodyReadCount() <= (3 + DecodedBlockCache.SCANS_PER_INDEX) * ledger.getHeight(),
+          "" + cache.getBodyReadCount());
       storage.getStore().getPreparedReceipts().removeUnusedProposals(Long.MAX_VALUE);
       assertEquals(0, storage.getStore().getPreparedReceipts().getByteCount());
     }
