@@ -130,6 +130,21 @@ export const fetchTally = (proposalId) => fetchJson(`${getProposalPath(proposalI
 export const fetchReceipt = (proposalId) => fetchBlob(`${getProposalPath(proposalId)}/receipt`);
 
 /**
+ * @param {string} memberId
+ * @param {Parameters} parameters
+ * @returns {Promise<{proposals: (OpenProposal & {missing_node_count: number})[], total_count: number}>} by deadline
+ */
+export function fetchAwaiting(memberId, parameters) {
+  if (!/^[A-Za-z0-9][\w.-]*$/.test(memberId))
+    throw new Error("A member ID has only letters, digits, periods, hyphens and underscores.");
+  return fetchJson(`members/${memberId}/awaiting`, { ...parameters, order: "deadline" });
+}
+
+/** @type {(instruction: object) => Promise<{status: string, message: string}>} */
+export const submitInstruction = async (instruction) =>
+  (await fetchJson("instructions", {}, createPostOptions({ version: 1, instructions: [instruction] }))).results[0];
+
+/**
  * @param {{type: string, key: string}[]} keys
  * @returns {Promise<Schedule[]>}
  */

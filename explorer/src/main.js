@@ -1,3 +1,4 @@
+import { createAwaitingPage } from "./awaiting-page.js";
 import { createErrorAlert, createGroup, getPageUrl } from "./dom.js";
 import { createEpochsPage } from "./epochs-page.js";
 import { createEvidencePage } from "./evidence-page.js";
@@ -9,6 +10,7 @@ import { createOpenPage } from "./open-page.js";
 import { switchPosition } from "./position.js";
 import { createProposalPage } from "./proposal-page.js";
 import { createLookupPage, createSearchPage } from "./search-page.js";
+import { createSignPage } from "./sign-page.js";
 import { createTrustPage } from "./trust-page.js";
 import { createVerifyPage } from "./verify-page.js";
 import { createWeightsPage } from "./weights-page.js";
@@ -23,6 +25,8 @@ import { createWeightsPage } from "./weights-page.js";
 const PAGES = new Map([
   ["live", createLivePage],
   ["open", createOpenPage],
+  ["awaiting", createAwaitingPage],
+  ["sign", createSignPage],
   ["keys", createKeysPage],
   ["key", createKeyPage],
   ["members", createMembersPage],

@@ -6,6 +6,7 @@ import {
   VerificationError,
   verifyProof,
 } from "../../verifier-js/src/index.js";
+import { handleInstructionRequest } from "./worker-instructions.js";
 import { handleRead } from "./worker-reads.js";
 import { applyTrust } from "./worker-trust.js";
 
@@ -76,5 +77,7 @@ function findTransitions(files) {
     .sort((a, b) => b.length - a.length)[0];
 }
 
-self.onmessage = async ({ data, ports }) =>
-  ports[0].postMessage("method" in data ? await handleRead(data) : handleRequest(data));
+self.onmessage = async ({ data, ports }) => {
+  const handle = "method" in data ? handleRead : "proofBytes" in data ? handleRequest : handleInstructionRequest;
+  ports[0].postMessage(await handle(data));
+};

@@ -9,13 +9,19 @@ import { applyTrust } from "./worker-trust.js";
 let cached;
 
 /** @param {Trust} trust */
-async function loadReader(trust) {
-  const key = JSON.stringify(trust);
-  if (cached?.key === key) return cached.reader;
+export async function fetchTrustedGenesis(trust) {
   const genesis = parseGenesis(new Uint8Array(await (await fetchBlob("genesis")).arrayBuffer()));
   if (trust.ledgerId && genesis.ledgerId !== trust.ledgerId) {
     throw new Error("The node's genesis does not have the hash that you entered on the Trust page.");
   }
+  return genesis;
+}
+
+/** @param {Trust} trust */
+async function loadReader(trust) {
+  const key = JSON.stringify(trust);
+  if (cached?.key === key) return cached.reader;
+  const genesis = await fetchTrustedGenesis(trust);
   if (cached?.key !== key) {
     cached = { key, reader: new NodeReader(applyTrust(genesis, trust), fetchProofBytes, 1000 * trust.maxAgeSeconds) };
   }

@@ -619,6 +619,19 @@ public final class CirraneClient implements AutoCloseable {
         : fetchMemberKeys(epoch, timeout).thenAccept(keys -> proposals.forEach(keys::checkKey));
   }
 
+  /** Like {@link #verifyMemberKeys}, up to the current epoch. */
+  CompletableFuture<?> verifyCurrentMemberKeys(List<Proposal> proposals, Duration timeout) {
+    return proposals.stream().allMatch(memberKeys::hasKey)
+        ? CompletableFuture.completedFuture(null)
+        : getCurrentEpoch(timeout)
+            .thenCompose(epoch -> verifyMemberKeys(proposals, epoch.number(), timeout));
+  }
+
+  /** Returns the reads of what awaits a member, and of notifications. */
+  public PendingReads createPendingReads() {
+    return new PendingReads(this, requests, context.getVerifier().genesis().ledgerId());
+  }
+
   private CompletableFuture<MemberKeys> fetchMemberKeys(long epoch, Duration timeout) {
     MemberKeys cached = memberKeys;
     return cached.epoch() >= epoch

@@ -213,7 +213,7 @@ public record EntryQuery(
         && matchesProposal(item.proposal().proposal());
   }
 
-  boolean matchesProposal(Proposal proposal) {
+  public boolean matchesProposal(Proposal proposal) {
     return (memberId == null || memberId.equals(proposal.memberId()))
         && proposal.hasChange(type, key, keyPrefix);
   }

@@ -23,6 +23,9 @@ public interface PackedBatch {
 
   long getDeadlineMs(int position);
 
+  /** Returns the distinct types that the proposal changes, without decoding it. */
+  List<String> listTypes(int position);
+
   /** Decodes a copy of the proposal's bytes, without hashing them. */
   SignedProposal getProposal(int position);
 

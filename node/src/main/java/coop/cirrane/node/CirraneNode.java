@@ -35,6 +35,7 @@ import coop.cirrane.node.explorer.ExplorerRoutes;
 import coop.cirrane.node.health.PeerHealth;
 import coop.cirrane.node.health.VoterFault;
 import coop.cirrane.node.policy.BallotRoutes;
+import coop.cirrane.node.policy.NotificationPoster;
 import coop.cirrane.node.policy.PolicyDiffRoute;
 import coop.cirrane.node.policy.PolicyEngine;
 import coop.cirrane.node.policy.ReplicaAccess;
@@ -259,6 +260,9 @@ public final class CirraneNode implements AutoCloseable {
 
     replicaThread.execute(() -> startReplica(journalRecords, storedBlocks));
     policy.start();
+    services
+        .add(new NotificationPoster(createNodeAccess(), policy, api.getGateway(), clock))
+        .start(meterRegistry);
     LOG.info("the API listens on {}", api.start());
   }
 

@@ -1,6 +1,7 @@
 package coop.cirrane.cli.member;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Comparators;
@@ -14,9 +15,17 @@ import coop.cirrane.client.EntryQuery;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.EntryList;
+import coop.cirrane.core.api.Notification;
+import coop.cirrane.core.api.Notification.Event;
+import coop.cirrane.core.api.NotificationCursor;
 import coop.cirrane.core.api.ProvenEntry;
+import coop.cirrane.core.json.Json;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +43,9 @@ import picocli.CommandLine.Option;
 public final class WatchCommand implements Callable<Integer> {
   private static final Duration POLL_WAIT = Duration.ofSeconds(2);
 
+  /** An opening does not end the wait for an entry. */
+  private static final Duration NOTIFICATION_POLL_WAIT = Duration.ofMillis(500);
+
   @Mixin private Output output;
   @Mixin private ConnectionOptions connection;
   @Mixin private TrustOptions trust;
@@ -45,13 +57,35 @@ public final class WatchCommand implements Callable<Integer> {
       description = "The first ledger index (default: the end of the ledger).")
   private @Nullable Long fromIndex;
 
-  @Option(names = "--count", paramLabel = "N", description = "End after N entries.")
+  @Option(names = "--count", paramLabel = "N", description = "End after N entries or events.")
   private long maxCount = Long.MAX_VALUE;
 
   @Option(names = "--duration", paramLabel = "DURATION", description = "End after this time.")
   private @Nullable Duration duration;
 
+  @Option(
+      names = "--open",
+      description = "Also print each proposal that opens, as the node reports it.")
+  private boolean printsOpenings;
+
+  @Option(
+      names = "--deadline-warning",
+      paramLabel = "DURATION",
+      description = "Also print each proposal that is still open this long before its deadline.")
+  private @Nullable Duration deadlineWarning;
+
+  @Option(
+      names = "--after",
+      paramLabel = "CURSOR",
+      description = "With --open or --deadline-warning, resume after the row with this cursor.")
+  private @Nullable String after;
+
   private long printedCount;
+  private long eventCount;
+  private long nextIndex;
+
+  /** Null unless openings or deadlines are selected. */
+  private @Nullable NotificationCursor cursor;
 
   @Override
   public Integer call() throws IOException {
@@ -59,10 +93,25 @@ public final class WatchCommand implements Callable<Integer> {
     checkArgument(fromIndex == null || fromIndex >= 0, "--from must be >= 0, got %s", fromIndex);
     try (ClientSession session = trust.openSession(connection)) {
       EntryQuery filter = filterOptions.toQuery(session);
-      long nextIndex =
-          fromIndex != null ? fromIndex : session.call(CirraneClient::getHead).ledgerSize();
+      Optional<Notification.Selection> selection = createSelection(filter);
+      checkArgument(
+          after == null || (selection.isPresent() && fromIndex == null),
+          "--after requires --open or --deadline-warning, and excludes --from");
+      if (after != null) {
+        cursor = NotificationCursor.parse(after);
+      } else if (selection.isPresent()) {
+        cursor = session.call((client, timeout) -> client.createPendingReads().getCursor(timeout));
+      }
+      if (fromIndex != null) {
+        nextIndex = fromIndex;
+      } else {
+        nextIndex =
+            cursor != null
+                ? cursor.entryIndex()
+                : session.call(CirraneClient::getHead).ledgerSize();
+      }
       output.printProgress("Watching from ledger index " + nextIndex);
-      int exitCode = followEntries(session, filter, nextIndex);
+      int exitCode = followEntries(session, filter, selection);
       if (output.isJson()) {
         output.getStdout().println(printedCount == 0 ? "[]" : "]");
       }
@@ -70,15 +119,35 @@ public final class WatchCommand implements Callable<Integer> {
     }
   }
 
-  private int followEntries(ClientSession session, EntryQuery filter, long firstIndex) {
+  private Optional<Notification.Selection> createSelection(EntryQuery filter) {
+    Set<Event> events = EnumSet.noneOf(Event.class);
+    if (printsOpenings) {
+      events.add(Event.OPENED);
+    }
+    if (deadlineWarning != null) {
+      events.add(Event.DEADLINE);
+    }
+    return events.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new Notification.Selection(
+                events,
+                filter.type() == null ? Set.of() : Set.of(filter.type()),
+                filter.keyPrefix(),
+                deadlineWarning == null
+                    ? Notification.Selection.DEFAULT_DEADLINE_WARNING_MS
+                    : deadlineWarning.toMillis()));
+  }
+
+  private int followEntries(
+      ClientSession session, EntryQuery filter, Optional<Notification.Selection> selection) {
     long startTimeNs = System.nanoTime();
-    long nextIndex = firstIndex;
-    long entryCount = 0;
-    while (entryCount < maxCount && !output.getStdout().checkError()) {
+    Duration pollWait = selection.isPresent() ? NOTIFICATION_POLL_WAIT : POLL_WAIT;
+    while (eventCount < maxCount && !output.getStdout().checkError()) {
       Duration wait =
           duration == null
-              ? POLL_WAIT
-              : Comparators.min(POLL_WAIT, duration.minusNanos(System.nanoTime() - startTimeNs));
+              ? pollWait
+              : Comparators.min(pollWait, duration.minusNanos(System.nanoTime() - startTimeNs));
       if (wait.isNegative()) {
         break;
       }
@@ -91,19 +160,61 @@ public final class WatchCommand implements Callable<Integer> {
                         EntryQuery.forRange(nextIndex, ApiLimits.MAX_PAGE_SIZE),
                         wait,
                         session.getTimeout().plus(wait)));
+        // These are read after the entries and printed before them, so no outcome precedes its
+        // opening.
+        selection.ifPresent(selected -> printNotifications(session, filter, selected));
         for (ProvenEntry item : list.entries()) {
-          if (entryCount < maxCount && filter.matches(item)) {
-            EntryFormat.listRows(item, filter).forEach(this::printRow);
-            entryCount++;
+          nextIndex++;
+          if (filter.matches(item)) {
+            printEvent(
+                item.proposal() == null ? "entry" : Json.toName(Event.OUTCOME),
+                EntryFormat.listRows(item, filter));
           }
         }
-        nextIndex += list.entries().size();
       } catch (ApiException e) {
-        output.printProgress("cirrane: " + e.getMessage() + "; continue with --from " + nextIndex);
+        String option =
+            cursor == null ? "--from " + nextIndex : "--after " + cursor.withEntryIndex(nextIndex);
+        output.printProgress("cirrane: " + e.getMessage() + "; continue with " + option);
         return ExitCode.UNAVAILABLE;
       }
     }
     return ExitCode.SUCCESS;
+  }
+
+  private void printNotifications(
+      ClientSession session, EntryQuery filter, Notification.Selection selection) {
+    Notification.Page page;
+    do {
+      page =
+          ClientSession.await(
+              session
+                  .getClient()
+                  .createPendingReads()
+                  .listNotifications(selection, requireNonNull(cursor), session.getTimeout()));
+      for (Notification item : page.notifications()) {
+        cursor = item.cursor();
+        if (filter.matchesProposal(item.proposal().proposal())) {
+          printEvent(
+              Json.toName(item.event()),
+              EntryFormat.listOpenRows(item.proposal(), filter::matchesChange));
+        }
+      }
+      cursor = page.nextCursor();
+    } while (page.hasMore() && eventCount < maxCount && !output.getStdout().checkError());
+  }
+
+  private void printEvent(String event, List<ObjectNode> rows) {
+    if (eventCount++ < maxCount) {
+      for (ObjectNode row : rows) {
+        printRow(
+            cursor == null
+                ? row
+                : Output.createObject()
+                    .put("event", event)
+                    .put("cursor", cursor.withEntryIndex(nextIndex).toString())
+                    .setAll(row));
+      }
+    }
   }
 
   /** With --json the rows form one array, with one element per line. */

@@ -16,6 +16,8 @@ import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.node.policy.BallotCursor;
 import coop.cirrane.node.policy.BallotRoutes;
 import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Comparator;
@@ -57,6 +59,9 @@ final class BallotsListCommand implements Callable<Integer> {
       description = "Proposals per node (default: ${DEFAULT-VALUE}).")
   private int limit;
 
+  @Option(names = "--type", paramLabel = "TYPE", description = "Only proposals of this type.")
+  private @Nullable String type;
+
   @Override
   public Integer call() throws IOException {
     checkArgument(offset >= 0, "--offset must be >= 0, got %s", offset);
@@ -66,9 +71,11 @@ final class BallotsListCommand implements Callable<Integer> {
         ApiLimits.MAX_PAGE_SIZE,
         limit);
     String cursorQuery = after == null ? "" : "&after=" + BallotCursor.parse(after);
+    String typeQuery =
+        type == null ? "" : "&type=" + URLEncoder.encode(type, StandardCharsets.UTF_8);
     OperatorOptions.Responses responses =
         operator.callAllNodes(
-            BallotRoutes.PATH + "?offset=" + offset + "&limit=" + limit + cursorQuery,
+            BallotRoutes.PATH + "?offset=" + offset + "&limit=" + limit + cursorQuery + typeQuery,
             null,
             AwaitingBallots::verifyListing);
     // Cursors are the same on all nodes. The page ends where the first node's page ends.

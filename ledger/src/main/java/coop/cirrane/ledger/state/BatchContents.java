@@ -126,6 +126,11 @@ public final class BatchContents implements PackedBatch {
   }
 
   @Override
+  public List<String> listTypes(int position) {
+    return getTerms().getCategory(position).types();
+  }
+
+  @Override
   public List<Digest> proveInclusion(int position) {
     return getTerms().getTree().proveInclusion(position);
   }

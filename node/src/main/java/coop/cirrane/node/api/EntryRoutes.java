@@ -96,6 +96,9 @@ final class EntryRoutes {
         "GET",
         "/v1/events",
         this::streamEvents,
+        "events",
+        "after",
+        "deadline_warning_ms",
         "from",
         "kind",
         "member_id",
@@ -273,6 +276,12 @@ final class EntryRoutes {
   }
 
   private ApiResponse streamEvents(ApiRequest request) throws InterruptedException {
+    if (request.findText("events").isPresent()) {
+      return new NotificationRoutes(archive, gateway, filters).streamNotifications(request);
+    }
+    checkArgument(
+        request.findText("after").isEmpty() && request.findText("deadline_warning_ms").isEmpty(),
+        "after and deadline_warning_ms require the parameter events");
     String lastEventId = request.headers().get("last-event-id");
     long fromIndex =
         lastEventId == null

@@ -18,6 +18,8 @@ final class ReadRoutes {
     new EntryRoutes(node.archive(), gateway, monitor, filters).register(router);
     new DryRunRoute(node.archive(), gateway, node.scheme()).register(router);
     new OpenProposalRoute(node.archive(), gateway, filters).register(router);
+    new AwaitingRoute(gateway, filters).register(router);
+    new NotificationRoutes(node.archive(), gateway, filters).register(router);
     new TallyRoute(node.archive(), gateway).register(router);
   }
 }

@@ -247,19 +247,20 @@ final class AwaitingIndex {
   /**
    * Returns up to {@code limit} open positions that follow {@code after} and {@code offset} more.
    */
-  List<Item> listOpen(BallotCursor after, int offset, int limit) {
+  List<Item> listOpen(BallotCursor after, int offset, int limit, Optional<String> type) {
     List<Item> items = new ArrayList<>();
     int skipCount = offset;
     for (AwaitingPage page : openPages.tailMap(after.height(), true).values()) {
       boolean isPartial = page.height == after.height();
-      if (!isPartial && skipCount >= page.openCount) {
+      if (!isPartial && type.isEmpty() && skipCount >= page.openCount) {
         skipCount -= page.openCount;
         continue;
       }
       for (int position = isPartial ? after.position() + 1 : 0;
           position < page.size();
           position++) {
-        if (!page.isOpenAndAwaiting(position)) {
+        if (!page.isOpenAndAwaiting(position)
+            || (type.isPresent() && !page.batch.listTypes(position).contains(type.get()))) {
           continue;
         }
         if (skipCount > 0) {

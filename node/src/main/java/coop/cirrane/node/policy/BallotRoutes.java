@@ -18,6 +18,7 @@ import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.node.api.ApiRequest;
 import coop.cirrane.node.api.ApiResponse;
 import coop.cirrane.node.api.PresentTime;
+import coop.cirrane.node.api.QueryRunner;
 import coop.cirrane.node.api.ReplicaGateway;
 import coop.cirrane.node.api.Router;
 import coop.cirrane.node.api.ScheduleReader;
@@ -29,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Supplier;
 
 /** The operator's HTTP routes for manual voting. */
 public record BallotRoutes(
@@ -38,7 +38,7 @@ public record BallotRoutes(
   public static final String RELEASE_PATH = PATH + "/release";
 
   public void register(Router router) {
-    router.addOperatorRoute("GET", PATH, this::listAwaiting, "after", "offset", "limit");
+    router.addOperatorRoute("GET", PATH, this::listAwaiting, "after", "offset", "limit", "type");
     router.addOperatorRoute("POST", PATH, this::castVotes);
     router.addOperatorRoute("POST", RELEASE_PATH, this::releaseHolds);
   }
@@ -48,9 +48,11 @@ public record BallotRoutes(
         request.findText("after").map(BallotCursor::parse).orElse(BallotCursor.START);
     int offset = (int) request.getInteger("offset", 0, Integer.MAX_VALUE, 0);
     int limit = (int) request.getInteger("limit", 1, ApiLimits.MAX_PAGE_SIZE, 100);
+    Optional<String> type = request.findText("type");
     awaitOpenPages();
+    type.ifPresent(name -> engine.replica.getEpoch().getType(name));
     ManualVoting voting = engine.getManualVoting();
-    ManualVoting.Selection page = voting.selectPage(after, offset, limit).join();
+    ManualVoting.Selection page = voting.selectPage(after, offset, limit, type).join();
     PresentTime present = gateway.readPresentTime();
     return gateway.runQuery(
         request,
@@ -160,15 +162,7 @@ public record BallotRoutes(
   private List<Target> findTargets(ApiRequest request, List<Digest> proposalIds, Choice choice)
       throws InterruptedException {
     return new VoteGateway(engine, gateway)
-        .findTargets(
-            proposalIds,
-            choice,
-            new VoteGateway.QueryRunner<InterruptedException>() {
-              @Override
-              public <T> T runQuery(Supplier<T> query) throws InterruptedException {
-                return gateway.runQuery(request, query);
-              }
-            });
+        .findTargets(proposalIds, choice, QueryRunner.forRequest(gateway, request));
   }
 
   private ObjectNode createResponse() {

@@ -125,10 +125,11 @@ public final class ManualVoting {
   }
 
   /** Selects awaiting ballots in the order in which the chain opened them. */
-  CompletableFuture<Selection> selectPage(BallotCursor after, int offset, int limit) {
+  CompletableFuture<Selection> selectPage(
+      BallotCursor after, int offset, int limit, Optional<String> type) {
     return callPolicyThread(
         () -> {
-          List<AwaitingIndex.Item> items = index.listOpen(after, offset, limit + 1);
+          List<AwaitingIndex.Item> items = index.listOpen(after, offset, limit + 1, type);
           items.forEach(item -> checkEvaluated(item.state()));
           deferred.holds.writeHolds(); // A crash must not release a ballot that was listed.
           return new Selection(

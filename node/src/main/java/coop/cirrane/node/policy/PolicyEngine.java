@@ -20,6 +20,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -194,6 +195,10 @@ public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoClos
   /** Returns the rules in force. Thread-safe. */
   public RuleSet getRules() {
     return rules;
+  }
+
+  EventLoop getEventLoop() {
+    return thread.getEventLoop();
   }
 
   ManualVoting getManualVoting() {

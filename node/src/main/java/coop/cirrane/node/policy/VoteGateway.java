@@ -8,6 +8,7 @@ import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.node.api.PresentTime;
+import coop.cirrane.node.api.QueryRunner;
 import coop.cirrane.node.api.ReplicaGateway;
 import coop.cirrane.node.policy.VoteTargets.Target;
 import java.util.HashMap;
@@ -15,23 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Finds proposals at a read barrier, and casts the board's votes. Its methods block. */
 public record VoteGateway(PolicyEngine engine, ReplicaGateway gateway) {
-  /** Runs the steps of a lookup that read blocks or history. */
-  interface QueryRunner<E extends Exception> {
-    <T> T runQuery(Supplier<T> query) throws E;
-  }
-
-  private static final class DirectRunner implements QueryRunner<RuntimeException> {
-    @Override
-    public <T> T runQuery(Supplier<T> query) {
-      return query.get();
-    }
-  }
-
   /**
    * What the ledger holds of a proposal.
    *
@@ -52,8 +40,8 @@ public record VoteGateway(PolicyEngine engine, ReplicaGateway gateway) {
     }
   }
 
-  <E extends Exception> List<Target> findTargets(
-      List<Digest> proposalIds, Choice choice, QueryRunner<E> runner) throws E {
+  List<Target> findTargets(List<Digest> proposalIds, Choice choice, QueryRunner runner)
+      throws InterruptedException {
     awaitLedger();
     VoteTargets lookup = engine.getManualVoting().startLookup(proposalIds, this::awaitOnReplica);
     if (!lookup.locateOpenProposals()) {
@@ -63,6 +51,14 @@ public record VoteGateway(PolicyEngine engine, ReplicaGateway gateway) {
       }
     }
     return runner.runQuery(() -> lookup.createTargets(choice));
+  }
+
+  private List<Target> findTargetsDirectly(List<Digest> proposalIds, Choice choice) {
+    try {
+      return findTargets(proposalIds, choice, QueryRunner.DIRECT);
+    } catch (InterruptedException e) {
+      throw new AssertionError("a direct query does not wait", e);
+    }
   }
 
   private void awaitOnReplica(Runnable task) {
@@ -75,7 +71,7 @@ public record VoteGateway(PolicyEngine engine, ReplicaGateway gateway) {
 
   /** Requires distinct IDs, and a thread that nothing interrupts. */
   public Map<Digest, ProposalState> findProposals(List<Digest> proposalIds) {
-    List<Target> targets = findTargets(proposalIds, Choice.NO, new DirectRunner());
+    List<Target> targets = findTargetsDirectly(proposalIds, Choice.NO);
     PresentTime present = gateway.readPresentTime();
     Map<Digest, ProposalState> states = new HashMap<>();
     for (Target target : targets) {
@@ -96,7 +92,7 @@ public record VoteGateway(PolicyEngine engine, ReplicaGateway gateway) {
 
   /** Has the requirements of {@link #findProposals}. Returns when the votes are on disk. */
   public Map<Digest, CastResult> castBoardVotes(List<Digest> proposalIds, Choice choice) {
-    List<Target> targets = findTargets(proposalIds, choice, new DirectRunner());
+    List<Target> targets = findTargetsDirectly(proposalIds, choice);
     Map<Digest, ManualVoting.Result> results =
         engine
             .getManualVoting()

@@ -14,7 +14,6 @@ import coop.cirrane.node.policy.rules.WebhookEndpoint;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -69,7 +68,7 @@ final class WebhookClient {
   CompletableFuture<Reply> requestVotes(WebhookRequest request) {
     Optional<String> token;
     try {
-      token = readToken();
+      token = endpoint.readToken();
     } catch (IOException | IllegalArgumentException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -94,17 +93,6 @@ final class WebhookClient {
       throw new RetryAfterException(
           response.status(), Math.min(response.retryAfterMs(), MAX_RETRY_AFTER_MS));
     }
-  }
-
-  private Optional<String> readToken() throws IOException {
-    if (endpoint.tokenFile().isEmpty()) {
-      return Optional.empty();
-    }
-    String token = Files.readString(endpoint.tokenFile().get()).strip();
-    // The HTTP library's own check would quote the token in its message.
-    checkArgument(
-        token.matches("\\p{Graph}+"), "webhook.token_file must hold one line of printable ASCII");
-    return Optional.of(token);
   }
 
   /** A response with any invalid part is refused as a whole. */

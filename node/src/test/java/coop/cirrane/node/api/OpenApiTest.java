@@ -139,6 +139,8 @@ class OpenApiTest {
             "/v1/proposals/" + open.id() + "/tally",
             "/v1/proposals/" + change.id() + "/tally",
             "/v1/proposals/" + change.id() + "/receipt?wait_ms=1",
+            "/v1/notifications?after=0-0-0-0-0",
+            "/v1/members/member-0/awaiting?order=deadline&type=dispatch_rule",
             "/v1/evidence",
             "/v1/head",
             "/v1/entries",

@@ -453,7 +453,8 @@ final class PolicyFixture implements AutoCloseable {
 
   ManualVoting.Listing listAwaiting(BallotCursor after, int offset, int limit) {
     ManualVoting voting = engine.getManualVoting();
-    return voting.describePage(await(voting.selectPage(after, offset, limit)), _ -> {});
+    return voting.describePage(
+        await(voting.selectPage(after, offset, limit, Optional.empty())), _ -> {});
   }
 
   List<ObjectNode> listAwaiting() {

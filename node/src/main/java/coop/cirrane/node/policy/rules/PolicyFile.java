@@ -100,7 +100,8 @@ public final class PolicyFile {
     checkFields(
         "the file",
         root,
-        List.of("version", "rules", "default", "webhook", "board", "expected_types"));
+        List.of(
+            "version", "rules", "default", "webhook", "board", "expected_types", "notifications"));
     String versionText = getText(root, "version");
     checkArgument(versionText.matches("[12]"), "version must be 1 or 2, got %s", versionText);
     int version = Integer.parseInt(versionText);
@@ -109,7 +110,14 @@ public final class PolicyFile {
     Optional<Board> board = Optional.ofNullable(root.get("board")).map(Board::parse);
     checkArgument(board.isEmpty() || version == VERSION, "board requires version %s", VERSION);
     var settings =
-        new RuleSet.Settings(version, webhook, board, parseExpectedTypes(root), Optional.of(hash));
+        new RuleSet.Settings(
+            version,
+            webhook,
+            board,
+            Optional.ofNullable(root.get("notifications"))
+                .map(node -> NotificationSettings.parse(path, node)),
+            parseNames(root, "expected_types"),
+            Optional.of(hash));
     JsonNode ruleNodes = root.path("rules");
     checkArgument(
         ruleNodes.isMissingNode() || (ruleNodes.isArray() && ruleNodes.size() <= MAX_RULE_COUNT),
@@ -132,16 +140,17 @@ public final class PolicyFile {
     return new RuleSet(settings, rules, new Verdict(defaultAction, "default", false), List.of());
   }
 
-  private static List<String> parseExpectedTypes(JsonNode root) {
-    JsonNode types = root.path("expected_types");
+  static List<String> parseNames(JsonNode parent, String field) {
+    JsonNode names = parent.path(field);
     checkArgument(
-        types.isMissingNode()
-            || (types.isArray()
-                && types.size() <= Limits.MAX_TYPE_COUNT
-                && types.valueStream().allMatch(JsonNode::isTextual)),
-        "expected_types must be a list of at most %s type names",
+        names.isMissingNode()
+            || (names.isArray()
+                && names.size() <= Limits.MAX_TYPE_COUNT
+                && names.valueStream().allMatch(JsonNode::isTextual)),
+        "%s must be a list of at most %s names",
+        field,
         Limits.MAX_TYPE_COUNT);
-    return types.valueStream().map(JsonNode::asText).toList();
+    return names.valueStream().map(JsonNode::asText).toList();
   }
 
   private static Action parseAction(JsonNode node, String field, RuleSet.Settings settings) {
@@ -186,7 +195,7 @@ public final class PolicyFile {
         readsCurrent.asBoolean(true));
   }
 
-  private static int getInteger(JsonNode webhook, String field, int defaultValue) {
+  static int getInteger(JsonNode webhook, String field, int defaultValue) {
     JsonNode number = webhook.path(field);
     checkArgument(
         number.isMissingNode() || number.isInt(),
@@ -196,7 +205,7 @@ public final class PolicyFile {
     return number.asInt(defaultValue);
   }
 
-  private static Optional<Path> findPath(Path policyPath, JsonNode webhook, String field) {
+  static Optional<Path> findPath(Path policyPath, JsonNode webhook, String field) {
     return webhook.has(field)
         ? Optional.of(policyPath.resolveSibling(getText(webhook, field)))
         : Optional.empty();

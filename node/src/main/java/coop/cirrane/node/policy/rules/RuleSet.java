@@ -55,6 +55,7 @@ public final class RuleSet {
       int version,
       Optional<WebhookEndpoint> webhook,
       Optional<Board> board,
+      Optional<NotificationSettings> notifications,
       List<String> expectedTypes,
       Optional<Digest> hash) {}
 
@@ -86,7 +87,12 @@ public final class RuleSet {
   public static RuleSet createManual(String reason, boolean isError) {
     return new RuleSet(
         new Settings(
-            PolicyFile.VERSION, Optional.empty(), Optional.empty(), List.of(), Optional.empty()),
+            PolicyFile.VERSION,
+            Optional.empty(),
+            Optional.empty(),
+            Optional.empty(),
+            List.of(),
+            Optional.empty()),
         List.of(),
         new Verdict(Action.MANUAL, reason, isError, isError),
         List.of());
@@ -111,6 +117,10 @@ public final class RuleSet {
       }
       boundRules.add(new Rule(rule.name, rule.condition, verdict));
     }
+    findNotifications().stream()
+        .flatMap(section -> section.selection().types().stream().sorted())
+        .filter(type -> !types.contains(type))
+        .forEach(type -> unknown.add(new UnknownType("notifications.types", type)));
     return unknown.isEmpty()
         ? this
         : new RuleSet(
@@ -130,6 +140,10 @@ public final class RuleSet {
   /** Is empty before {@link #bindTypes}. */
   public List<UnknownType> listUnknownTypes() {
     return unknownTypes;
+  }
+
+  public Optional<NotificationSettings> findNotifications() {
+    return settings.notifications;
   }
 
   public Optional<Board> findBoard() {

@@ -3,7 +3,9 @@ package coop.cirrane.node.policy.rules;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import coop.cirrane.core.api.Urls;
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 
@@ -44,5 +46,16 @@ public record WebhookEndpoint(
         "webhook.max_requests_in_flight must be in 1..%s, got %s",
         MAX_REQUESTS_IN_FLIGHT,
         maxRequestsInFlight);
+  }
+
+  public Optional<String> readToken() throws IOException {
+    if (tokenFile.isEmpty()) {
+      return Optional.empty();
+    }
+    String token = Files.readString(tokenFile.get()).strip();
+    // The HTTP library's own check would quote the token in its message.
+    checkArgument(
+        token.matches("\\p{Graph}+"), "webhook.token_file must hold one line of printable ASCII");
+    return Optional.of(token);
   }
 }

@@ -1,0 +1,210 @@
+package coop.cirrane.node.policy;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import coop.cirrane.core.api.Notification;
+import coop.cirrane.core.api.NotificationCursor;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.node.api.NodeAccess;
+import coop.cirrane.node.api.NotificationReader;
+import coop.cirrane.node.api.QueryRunner;
+import coop.cirrane.node.api.ReplicaGateway;
+import coop.cirrane.node.disk.DurableFiles;
+import coop.cirrane.node.policy.rules.NotificationSettings;
+import coop.cirrane.node.policy.rules.RuleSet;
+import coop.cirrane.node.policy.rules.WebhookEndpoint;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Posts the notifications that the policy selects to its URL, in order and at least once: the
+ * cursor on disk passes a page only after a response with status 2xx. It has a thread of the lowest
+ * priority, which reads the history, and no queue.
+ */
+public final class NotificationPoster implements AutoCloseable {
+  static final String CURSOR_FILE_NAME = "notification-cursor";
+
+  private static final Logger LOG = LoggerFactory.getLogger(NotificationPoster.class);
+  private static final long POLL_INTERVAL_MS = 1_000;
+  private static final long MAX_RETRY_DELAY_MS = 16_000;
+
+  /** A restart reads again what the cursor has passed in this time without an event. */
+  private static final long IDLE_SAVE_INTERVAL_MS = 60_000;
+
+  private final NodeAccess node;
+  private final PolicyEngine engine;
+  private final ReplicaGateway gateway;
+  private final InstantSource clock;
+  private final Path cursorFile;
+  private final CountDownLatch closed = new CountDownLatch(1);
+  private final Thread thread;
+  private final Stopwatch timeSinceSave = Stopwatch.createStarted();
+  private @Nullable Subscription subscription;
+  private volatile @Nullable String error;
+  private volatile Future<?> runningRequest = new CompletableFuture<>();
+
+  private static final class Subscription {
+    final NotificationSettings settings;
+    final HttpPoster poster;
+    NotificationCursor cursor;
+
+    Subscription(NotificationSettings settings, HttpPoster poster, NotificationCursor cursor) {
+      this.settings = settings;
+      this.poster = poster;
+      this.cursor = cursor;
+    }
+  }
+
+  private record Body(
+      int version, Digest ledgerId, String nodeId, List<Notification> notifications) {}
+
+  @SuppressWarnings("ThreadPriorityCheck") // The launcher maps priorities to nice values.
+  public NotificationPoster(
+      NodeAccess node, PolicyEngine engine, ReplicaGateway gateway, InstantSource clock) {
+    this.node = node;
+    this.engine = engine;
+    this.gateway = gateway;
+    this.clock = clock;
+    cursorFile = node.dataDirectory().resolve(CURSOR_FILE_NAME);
+    thread =
+        Thread.ofPlatform()
+            .name("notifications")
+            .priority(Thread.MIN_PRIORITY + 1)
+            .daemon()
+            .unstarted(this::postUntilClosed);
+  }
+
+  public void start(MeterRegistry registry) {
+    Gauge.builder("cirrane.policy.notifications.failing", () -> error != null ? 1 : 0)
+        .description("1 if the latest attempt to read or post notifications failed")
+        .register(registry);
+    thread.start();
+  }
+
+  private void postUntilClosed() {
+    long delayMs = 0;
+    while (closed.getCount() > 0) {
+      try {
+        delayMs = postNextPage() ? 0 : POLL_INTERVAL_MS;
+        error = null;
+      } catch (IOException | InterruptedException | RuntimeException e) {
+        String cause =
+            (e instanceof CompletionException ? Throwables.getRootCause(e) : e).toString();
+        if (!cause.equals(error) && closed.getCount() > 0) {
+          LOG.warn("Notifications are delayed, and are retried: {}", cause);
+        }
+        error = cause;
+        delayMs = Math.clamp(2 * delayMs, POLL_INTERVAL_MS, MAX_RETRY_DELAY_MS);
+      }
+      var _ = Uninterruptibles.awaitUninterruptibly(closed, delayMs, TimeUnit.MILLISECONDS);
+    }
+    closeSubscription();
+  }
+
+  /** Returns whether more is ready. */
+  private boolean postNextPage() throws IOException, InterruptedException {
+    Subscription current = updateSubscription();
+    if (current == null) {
+      return false;
+    }
+    Notification.Page page =
+        new NotificationReader(
+                node.archive(), gateway, current.settings.selection(), current.cursor)
+            .readPage(QueryRunner.DIRECT, clock.millis());
+    if (!page.notifications().isEmpty()) {
+      postPage(current, page);
+    }
+    current.cursor = page.nextCursor();
+    if (!page.notifications().isEmpty()
+        || timeSinceSave.elapsed().toMillis() >= IDLE_SAVE_INTERVAL_MS) {
+      saveCursor(current.cursor);
+    }
+    return page.hasMore();
+  }
+
+  private void postPage(Subscription current, Notification.Page page) throws IOException {
+    WebhookEndpoint endpoint = current.settings.endpoint();
+    byte[] body =
+        Json.toBytes(new Body(1, node.genesis().ledgerId(), node.nodeId(), page.notifications()));
+    CompletableFuture<HttpPoster.Response> response =
+        current.poster.post(body, true, endpoint.readToken(), endpoint.timeoutMs());
+    runningRequest = response;
+    checkState(closed.getCount() > 0, "the node is stopping");
+    int status = response.join().status();
+    if (status / 100 != 2) {
+      throw new IOException("expected an HTTP status of 2xx, got " + status);
+    }
+  }
+
+  /** An invalid file keeps the cursor, and a valid one without the section removes it. */
+  private @Nullable Subscription updateSubscription() throws IOException {
+    RuleSet rules = engine.getRules();
+    NotificationSettings settings = rules.findNotifications().orElse(null);
+    if (subscription != null && subscription.settings.equals(settings)) {
+      return subscription;
+    }
+    closeSubscription();
+    if (settings != null) {
+      NotificationCursor cursor = loadCursor().withNextDeadline(0);
+      WebhookEndpoint endpoint = settings.endpoint();
+      subscription =
+          new Subscription(
+              settings,
+              new HttpPoster(engine.getEventLoop(), endpoint.url(), endpoint.caFile()),
+              cursor);
+    } else if (rules.findLoadError().isEmpty()) {
+      Files.deleteIfExists(cursorFile);
+    }
+    return subscription;
+  }
+
+  private NotificationCursor loadCursor() throws IOException {
+    if (Files.notExists(cursorFile)) {
+      saveCursor(NotificationReader.createCursor(gateway));
+    }
+    try {
+      return NotificationCursor.parse(Files.readString(cursorFile).strip());
+    } catch (IllegalArgumentException e) {
+      throw new IOException(
+          cursorFile + " holds no cursor; delete it to continue from the present", e);
+    }
+  }
+
+  private void saveCursor(NotificationCursor cursor) throws IOException {
+    DurableFiles.replace(cursorFile, (cursor + "\n").getBytes(StandardCharsets.UTF_8));
+    timeSinceSave.reset().start();
+  }
+
+  private void closeSubscription() {
+    if (subscription != null) {
+      subscription.poster.close();
+      subscription = null;
+    }
+  }
+
+  /** Waits for a running read. An interrupt would close the files that it uses. */
+  @Override
+  public void close() {
+    closed.countDown();
+    runningRequest.cancel(false);
+    Uninterruptibles.joinUninterruptibly(thread);
+  }
+}
