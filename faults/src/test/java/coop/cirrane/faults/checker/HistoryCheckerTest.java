@@ -474,7 +474,12 @@ class HistoryCheckerTest {
   void acceptsAnOffenseEntryOfALaterEpochOnlyOnAProposalOfTheOffensesEpoch(
       boolean isOpenedBeforeBoundary) {
     fixture.events.add(new Event.DoubleSign(0, "node-3", 0, OffenseKind.CONFLICTING_BALLOTS));
-    fixture.changeEpoch("node-3", 25);
+    fixture.decideProposal(
+        fixture.createProposal(ProposalType.WEIGHT_CHANGE, "node-3", "26"),
+        Outcome.PASSED,
+        "yyyy",
+        105);
+    fixture.changeEpoch("node-3", 26);
     fixture.appendOffense(
         "node-3",
         fixture.signRecordPair(3, isOpenedBeforeBoundary ? 0 : fixture.nextProposalNumber - 1));
