@@ -1,0 +1,75 @@
+# A leader keeps its term while no node objects
+
+## Problem
+
+Every leader stopped after 32 views or 1.5 s ([window-clock.md](window-clock.md)). A change of leader drains the pipeline, and moves all unrecorded inputs to a node that has
+rarely led. [leader-handoff.md](leader-handoff.md) made it as cheap as the voting rules allow. One run on 600 nodes at `99527ed3` still showed:
+
+| Votes | Time between blocks, p50 | At a change of leader, p50; longest | Share of the time in changes |
+| --- | --- | --- | --- |
+| Unanimous | 79 ms | 136; 195 ms | 9% |
+| Delayed | 145 ms | 318; 773 ms | 19% |
+
+Anything above 1% of the time is in the p99. So changes must become about twenty times rarer, and the bound on a censoring leader must stay.
+
+## How a leader stays
+
+| Option | Verdict |
+| --- | --- |
+| Longer windows | The length is part of the signing rules, of evidence and of stored headers. A node that nullifies alone would also lose its vote for minutes |
+| A fixed number of windows per leader | An absent leader costs one round of nullify votes for each, since the rules for a restart forbid voting ahead |
+| The leader continues if its window's last view is notarized | That view can be nullified too. Two leaders then split the votes, and a faulty one voids its successor |
+| **The leader continues if one of the last 8 views is finalized** | Chosen. That finalization and a nullification of an earlier view exclude each other |
+
+No signing or voting rule changes: a leader could always propose one window early, and safety never needed agreement on the leader. The finalization
+usually exists before the window's last block is built, so the pipeline stays full. A leader that fails in those 8 views costs a second round of nullify votes. One that plans its end
+stops before them.
+
+## Who follows it
+
+The first design kept the draw by window number. It has a fatal flaw: a faulty leader can run through windows with small blocks, and stop before one that a faulty node leads. It then never
+loses the lead.
+
+| Option | Verdict |
+| --- | --- |
+| No continuation for some seconds after an objection | The adversary still picks the longest runs of faulty windows. By arithmetic, 9% would cause a p99 above 4 s |
+| Draw by the window at which the term began | Its predecessor chose that, so the choice only moves one term ahead |
+| Draw by block time | Its leader chooses among two or three slots, and nodes must agree on the block |
+| A term number in the header | Needs a rules version |
+| **A continued window consumes no draw** | Chosen. The order of leaders is the same as without terms |
+
+The count of continued windows follows from the committed headers. A restarted node reads one block per window, so the count starts again every 256 windows, where the term ends too. A node
+without that history expects wrong successors, and follows each leader from its first commit. After 8 windows without a commit, all nodes draw by window number again, so such nodes cannot stop the chain.
+
+Honest nodes can now expect different leaders for a while. A validly signed block of another leader therefore no longer makes its sender ignored, and neither does a part under another key.
+
+## When it must go
+
+Rules that tell a censor from an overloaded leader had failed before. An objection needs no such rule, because nobody checks it: it only restores the old limit of 1.5 s. A node objects
+when an input that a block could hold has waited 1.25 s. It judges by blocks that it has executed, so a lagging node does not object, and by its monotonic clock, so block times do not matter.
+
+In a cluster with relays the leader hears it first, and all nodes one timeout later. Otherwise an overloaded leader would cause 360,000 messages per term at 600 nodes.
+
+| Faulty behavior | Before | Now |
+| --- | --- | --- |
+| A leader commits nothing, or only empty blocks | 1.9 s | The same |
+| A leader omits one node's input | 1.9 s | 1.7 s after the input, and 2.1 s with relays |
+| Any node objects to every term | | The old behavior |
+| A leader delays every input by less than 1.25 s | 1.9 s per window of its own | **Until its cycle ends** |
+
+The last row is the price. Faulty nodes can also end the honest terms early, and so lead most of the time, with up to 1.25 s for a proposal and again for its ballots. That meets the
+required 3 s, but the median is then near it too. A lower threshold would make honest nodes object under every backlog. A limit on a term that grows with the earlier terms bounds the faulty share at
+half at best.
+
+## What failed
+
+- **Every commit renewed the term.** A leader that proposed empty blocks then kept an idle cluster writing. The simulator found that.
+- **A successor's parts were accepted at any time.** It could occupy the views into which the term was continued. Nodes now take them once the term is ending.
+- **A node that jumped ahead by a notarization** took itself for the leader, by the plain draw, and nullified. It now waits for a block of the term.
+- **Ending a contested term by time alone** put its end into the last 8 views at 45 ms per block. The simulated gap was 85 to 113 ms, against at most 80.
+
+## Which node keeps the lead
+
+A long term makes the choice of machine matter. A leader hands over after its next block if it has lost a quarter of the last 2 s. That now includes the kernel's steal time: nodes that had lost
+half of their core led in the run above, and none declined as stalled, because the sleeping thread misses stalls under 20 ms. A loaded node also leaves the lead to others if its clients send
+over eight times the mean share of the proposals, since their receipts would share the leader's core.
