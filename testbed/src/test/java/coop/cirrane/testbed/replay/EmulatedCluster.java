@@ -82,6 +82,10 @@ final class EmulatedCluster {
   private long nextView;
   private long windowStartMs;
   private long blockMs;
+
+  /** The time of the last block with inputs, which renews a term. */
+  private long inputMs;
+
   private long heartbeatMs;
 
   /** The lowest view of this window that the real node has nullified. */
@@ -234,9 +238,11 @@ final class EmulatedCluster {
             || (isRealLeader
                 ? nextView >= nullifiedView
                     || nowMs - Math.max(blockMs, windowStartMs) > LEADER_TIMEOUT_MS
-                : (hasFenceInWindow || mayLead)
-                    && nowMs - windowStartMs
-                        >= (hasFenceInWindow ? Tuning.MIN_WINDOW_MS : Tuning.TERM_WORK_MS));
+                : nowMs
+                        - (hasFenceInWindow || mayLead
+                            ? windowStartMs
+                            : Math.max(windowStartMs, inputMs))
+                    >= (hasFenceInWindow ? Tuning.MIN_WINDOW_MS : Tuning.TERM_WORK_MS));
     boolean isRealSuccessor =
         mayLead
             && !isRealLeader
@@ -305,6 +311,7 @@ final class EmulatedCluster {
     Block block = outcome.block();
     long nowMs = System.currentTimeMillis();
     blockMs = Math.max(startMs, windowStartMs + 1);
+    inputMs = block.header().hasEmptyBody() ? inputMs : nowMs;
     tip = outcome.state();
     nextView++;
     hasFenceInWindow |= block.hasPart(BodyPart.Fences.class);
