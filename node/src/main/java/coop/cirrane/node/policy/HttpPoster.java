@@ -1,6 +1,7 @@
 package coop.cirrane.node.policy;
 
 import com.google.common.primitives.Longs;
+import coop.cirrane.consensus.host.Tuning;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -65,6 +66,9 @@ final class HttpPoster implements AutoCloseable {
   /** A firewall may have dropped a connection that was idle for longer. */
   private static final long MAX_IDLE_NS = TimeUnit.SECONDS.toNanos(20);
 
+  private static final long MAX_TIMER_DELAY_NS =
+      TimeUnit.MILLISECONDS.toNanos(Tuning.MAX_TICK_DELAY_MS);
+
   private final URI url;
   private final boolean isTls;
   private final int port;
@@ -122,16 +126,7 @@ final class HttpPoster implements AutoCloseable {
         new Exchange(body, isIdempotent, token, timeoutMs, false, new CompletableFuture<>());
     loop.execute(
         () -> {
-          var timeout =
-              loop.schedule(
-                  () ->
-                      exchange
-                          .response()
-                          .completeExceptionally(
-                              new IOException("no complete response within " + timeoutMs + " ms")),
-                  timeoutMs,
-                  TimeUnit.MILLISECONDS);
-          var _ = exchange.response().whenComplete((_, _) -> timeout.cancel(false));
+          scheduleTimeout(exchange, true);
           while (!idleConnections.isEmpty()
               && System.nanoTime() - idleConnections.getLast().idleSinceNs > MAX_IDLE_NS) {
             idleConnections.removeLast().channel.close();
@@ -143,6 +138,30 @@ final class HttpPoster implements AutoCloseable {
           }
         });
     return exchange.response();
+  }
+
+  /**
+   * A timer that is late shows that this process was stopped, and can precede a response that waits
+   * in its socket. The webhook hands out a promised answer only once, so the timeout starts again.
+   */
+  private void scheduleTimeout(Exchange exchange, boolean allowsRestart) {
+    long dueNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(exchange.timeoutMs());
+    var timeout =
+        loop.schedule(
+            () -> {
+              if (allowsRestart && System.nanoTime() - dueNs > MAX_TIMER_DELAY_NS) {
+                scheduleTimeout(exchange, false);
+              } else {
+                exchange
+                    .response()
+                    .completeExceptionally(
+                        new IOException(
+                            "no complete response within " + exchange.timeoutMs() + " ms"));
+              }
+            },
+            exchange.timeoutMs(),
+            TimeUnit.MILLISECONDS);
+    var _ = exchange.response().whenComplete((_, _) -> timeout.cancel(false));
   }
 
   private void resolveAndConnect(Exchange exchange) {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.node.TestCertificate;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.JdkSslContext;
@@ -118,6 +119,19 @@ class HttpPosterTest {
     }
     String cause = assertThrows(CompletionException.class, result::join).toString();
     assertFalse(cause.contains("within"), cause);
+  }
+
+  @Test
+  void aPauseOfThisProcessIsNoTimeoutOfTheServer() throws IOException {
+    var result = poster.post(new byte[] {'$'}, false, Optional.empty(), 1_000);
+    try (Socket socket = server.accept()) {
+      answerRequest(socket, "");
+      loop.submit(() -> Uninterruptibles.sleepUninterruptibly(1_500, TimeUnit.MILLISECONDS))
+          .syncUninterruptibly();
+      loop.schedule(() -> {}, 0, TimeUnit.MILLISECONDS).syncUninterruptibly();
+      socket.getOutputStream().write(OK.getBytes(UTF_8));
+      assertEquals("ok", new String(result.join().body(), UTF_8));
+    }
   }
 
   @Test
