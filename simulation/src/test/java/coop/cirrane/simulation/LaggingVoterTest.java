@@ -107,6 +107,24 @@ class LaggingVoterTest extends CastingClusterTest {
   }
 
   @Test
+  void signsNothingOnPagesWhoseDeadlinesHavePassed() {
+    startLagging();
+    submitProposals(LAG_MS + 1_000, Duration.ofMillis(LAG_MS / 2));
+    int signedCount = node.getProcess().getSignedRecordCount();
+    submitProposals(LAG_MS, Duration.ofMillis(LAG_MS / 2));
+    assertEquals(signedCount, node.getProcess().getSignedRecordCount());
+  }
+
+  @Test
+  void aClockThatIsAheadOnlyDelaysTheBallotsOfAReplay() {
+    startLagging();
+    node.setClockOffsetMs(2 * LIFETIME.toMillis());
+    List<SignedProposal> proposals = submitProposals(2 * LAG_MS, LIFETIME);
+    cluster.getNetwork().heal();
+    proposals.forEach(proposal -> assertOutcome(Outcome.PASSED, proposal));
+  }
+
+  @Test
   void doesNotResendWhatItsChainCannotShowYet() {
     startLagging();
     Multiset<RangeRecord> sentRecords = HashMultiset.create();

@@ -20,9 +20,10 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * Fills {@link OwnChoices}. The policy is asked about a new page before its block is final. Every
- * other page, such as all those from before the start, is visited once by a scan of the final
- * state: where the tally is blank, the choice comes from the journal, and else from the policy.
+ * Fills {@link OwnChoices}. The policy is asked about a new page before its block is final, or at
+ * its commit if the node lags. Every other page, such as all those from before the start, is
+ * visited once by a scan of the final state: where the tally is blank, the choice comes from the
+ * journal, and else from the policy.
  */
 final class ChoiceCollector {
   private static final int OPEN_PAGES_PER_STEP = 64;
@@ -33,8 +34,13 @@ final class ChoiceCollector {
 
   private final OwnChoices choices;
   private final OwnFence fence;
-  private final PageScan openScan =
-      new PageScan((state, number) -> state.listOpenPages(number, 1).stream().findFirst());
+  private final PageScan openScan = new PageScan(ChoiceCollector::findOpenPage);
+
+  /**
+   * Replayed pages whose deadlines have passed by this node's clock. They await the replay's end.
+   */
+  private final PageScan overdueScan = new PageScan(ChoiceCollector::findOpenPage);
+
   private final PageScan decidedScan = new PageScan(EngineState::findPage);
   private final Supplier<CastingEpoch> getEpoch;
 
@@ -51,18 +57,50 @@ final class ChoiceCollector {
     this.getEpoch = getEpoch;
   }
 
+  private static Optional<PageView> findOpenPage(EngineState state, long fromNumber) {
+    return state.listOpenPages(fromNumber, 1).stream().findFirst();
+  }
+
   boolean hasUnvisitedPages() {
-    return !openScan.isEmpty() || !decidedScan.isEmpty();
+    return !openScan.isEmpty() || !overdueScan.isEmpty() || !decidedScan.isEmpty();
   }
 
   boolean hasUnvisitedOpenPages() {
-    return !openScan.isEmpty() || (pendingReadCount > 0 && isReadingOpenPages);
+    return !openScan.isEmpty()
+        || !overdueScan.isEmpty()
+        || (pendingReadCount > 0 && isReadingOpenPages);
   }
 
-  /** The policy has been asked about the last {@code askedCount} numbers of {@code finalized}. */
-  void onFinalized(EngineState finalized, int askedCount) {
-    addRange(endNumber, finalized.nextNumber() - askedCount);
+  /** Leaves the pages of {@code finalized} to the scan. */
+  void addUnvisitedPages(EngineState finalized) {
+    addRange(endNumber, finalized.nextNumber());
     endNumber = finalized.nextNumber();
+  }
+
+  /** Follows each commit. {@code isAsked} is whether {@link #visitOpening} has taken its page. */
+  void onCommitted(BlockOutcome outcome, boolean isAsked, int nodeIndex) {
+    EngineState state = outcome.state();
+    long firstNumber = state.nextNumber() - outcome.block().header().batchSize();
+    addRange(endNumber, firstNumber);
+    endNumber = state.nextNumber();
+    if (isAsked || firstNumber == endNumber) {
+      return;
+    }
+    if (!fence.isLatestIn(state) || choices.getByteCount() >= OwnChoices.MAX_BYTES / 2) {
+      addRange(firstNumber, endNumber);
+      return;
+    }
+    PageView view = state.findPage(firstNumber).orElseThrow();
+    long wallTimeMs = getEpoch.get().context().replica.host().getWallTimeMs();
+    if (view.layout().findNextDeadlineMs(wallTimeMs) == Long.MAX_VALUE) {
+      overdueScan.addRange(firstNumber, endNumber);
+      decidedScan.addRange(firstNumber, endNumber);
+    } else {
+      // The page follows this process's fence, so the journal has no choice on it.
+      PageChoices page = choices.getOrCreateFinalPage(view);
+      askPolicy(page, view, state, nodeIndex);
+      choices.settlePage(page, state, nodeIndex);
+    }
   }
 
   private void addRange(long firstNumber, long toNumber) {
@@ -138,10 +176,12 @@ final class ChoiceCollector {
     }
     nextStepMs = nowMs + Tuning.TICK_INTERVAL_MS / 2;
     if (choices.getByteCount() < OwnChoices.MAX_BYTES / 2) {
-      scanPages(epoch, openScan, OPEN_PAGES_PER_STEP, _ -> true);
+      boolean isOverdueNext = openScan.isEmpty() && !epoch.context().isReplaying();
+      scanPages(epoch, isOverdueNext ? overdueScan : openScan, OPEN_PAGES_PER_STEP, _ -> true);
     }
     isReadingOpenPages = pendingReadCount > 0;
     if (openScan.isEmpty()
+        && overdueScan.isEmpty()
         && pendingReadCount == 0
         && !epoch.context().isReplaying()
         && choices.getQueue(TokenBucket.BACKLOG).isEmpty()

@@ -76,7 +76,7 @@ public final class RecordCaster {
       ballots.records.onEpochStarted();
     } else if (selfIndex >= 0) {
       ballots = new VoterBallots(voterNumber, started.getVoter().keyHeight());
-      ballots.collector.onFinalized(started.getFinalizedState(), 0);
+      ballots.collector.addUnvisitedPages(started.getFinalizedState());
     }
   }
 
@@ -122,8 +122,7 @@ public final class RecordCaster {
       // The state of a boundary has the next epoch's node indexes.
       int nodeIndex = outcome.state().epoch().snapshot().indexOfVoter(ballots.voterNumber);
       boolean isAsked = ballots.choices.onCommitted(outcome, nodeIndex);
-      ballots.collector.onFinalized(
-          outcome.state(), isAsked ? outcome.block().header().batchSize() : 0);
+      ballots.collector.onCommitted(outcome, isAsked, nodeIndex);
       ballots.records.removeSettledRecords();
     }
   }
