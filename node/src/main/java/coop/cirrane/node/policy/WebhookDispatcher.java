@@ -29,7 +29,7 @@ final class WebhookDispatcher {
   private static final long TURN_INTERVAL_MS = 50;
 
   /** The least time between two paced requests, while no open proposal waits for one. */
-  private static final long REPEAT_INTERVAL_MS = 250;
+  private static final long REPEAT_INTERVAL_MS = WebhookQueue.DECIDED_INTERVAL_MS;
 
   /** A node that commits an older block is catching up. */
   private static final long MAX_NEW_AGE_MS = 3_000;

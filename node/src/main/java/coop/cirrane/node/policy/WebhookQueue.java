@@ -17,11 +17,15 @@ import java.util.Set;
 final class WebhookQueue {
   private static final int MAX_PAGES_PER_REQUEST = 256;
 
+  /** Keeps late ballots from slowing a replay, whose open proposals fill a request every turn. */
+  static final long DECIDED_INTERVAL_MS = 250;
+
   private final Deque<AwaitingPage> newPages = new ArrayDeque<>();
   private final Queue<Repeat> repeats =
       new PriorityQueue<>(Comparator.comparingLong(Repeat::dueMs));
   private final Set<AwaitingPage> repeatedPages = new HashSet<>();
   private final SequencedSet<AwaitingPage> decidedPages = new LinkedHashSet<>();
+  private long nextDecidedMs = Long.MIN_VALUE;
 
   private record Repeat(AwaitingPage page, long dueMs) {}
 
@@ -74,7 +78,9 @@ final class WebhookQueue {
     }
   }
 
+  /** Decided proposals follow the due repeats, in at most one request per interval. */
   void drainBacklog(Sink sink, long nowMs) {
+    boolean allowsDecided = nowMs >= nextDecidedMs;
     for (int count = 0; count < MAX_PAGES_PER_REQUEST && hasBacklog(nowMs); count++) {
       if (isRepeatDue(nowMs)) {
         Repeat repeat = repeats.remove();
@@ -83,7 +89,11 @@ final class WebhookQueue {
           addRepeat(repeat.page, repeat.dueMs);
           return;
         }
-      } else if (sink.addPositions(decidedPages.getFirst(), true)) {
+      } else if (allowsDecided) {
+        nextDecidedMs = nowMs + DECIDED_INTERVAL_MS;
+        if (!sink.addPositions(decidedPages.getFirst(), true)) {
+          return;
+        }
         decidedPages.removeFirst();
       } else {
         return;

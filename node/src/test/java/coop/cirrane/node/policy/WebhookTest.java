@@ -851,6 +851,22 @@ class WebhookTest {
   }
 
   @Test
+  void duringACatchUpDecidedProposalsJoinOneRequestPerInterval() throws Exception {
+    fixture.clockOffsetMs = 30_000;
+    fixture.passWithoutThisNode(fixture.commitProposal());
+    fixture.advanceTime(100);
+    SignedProposal decided = fixture.commitProposal();
+    SignedProposal open = fixture.commitProposal();
+    fixture.passWithoutThisNode(decided);
+    fixture.advanceTime(200);
+    answerAll(takeRequest(), "yes");
+    fixture.advanceTime(100);
+    assertEquals(List.of(open.id().toHex()), takeRequest().listIds());
+    fixture.advanceTime(300);
+    assertEquals(List.of(decided.id().toHex()), takeRequest().listIds());
+  }
+
+  @Test
   void aNewPageThatWasFinalBeforeTheReplicaAskedIsSentAtOnce() throws Exception {
     for (int count = 1; count <= 2; count++) {
       fixture.chain.openProposals(fixture.createProposals(1).getFirst());
