@@ -46,7 +46,8 @@ Honest nodes can now expect different leaders for a while. A validly signed bloc
 ## When it must go
 
 Rules that tell a censor from an overloaded leader had failed before. An objection needs no such rule, because nobody checks it: it only restores the old limit of 1.5 s. A node objects
-when an input that a block could hold has waited 1.25 s. It judges by blocks that it has executed, so a lagging node does not object, and by its monotonic clock, so block times do not matter.
+when an input that a block could hold has waited 1.25 s. It judges by blocks that it has executed, so a lagging node does not object, and by its monotonic clock, so block times do not matter. A node that is
+itself slow, or whose replica is busy half of the time, waits twice as long: it also reads certificates late, and a new leader does not relieve an overload.
 
 In a cluster with relays the leader hears it first, and all nodes one timeout later. Otherwise an overloaded leader would cause 360,000 messages per term at 600 nodes.
 

@@ -18,6 +18,16 @@ strength. Backup collectors serve only a zone that has connected nodes, so a reg
 
 **Cost.** A few lookups per vote and block.
 
-**Still open.** Nodes that stay connected and silent still cause the waits, for up to 30 s if they are
-paused, and without a limit if they are faulty and answer pings. With 292 such nodes of 300, the simulated mean latency was 751 and 1,428 ms for two seeds
-(`knownIssueStepsWaitForConnectedCollectorsAndRelaysThatAreSilent`). No sign of life shows that a node will do its role, so a fix must change how the roles are drawn. None was tried.
+## Nodes that stay connected and silent
+
+Paused or faulty nodes keep their connections, so routes still waited for them. With 292 such nodes of 300, the simulated mean latency was 751 and 1,428 ms for two seeds.
+
+| Option | Verdict |
+| --- | --- |
+| A sign of life per node | None shows that a node will do its role |
+| Backup collectors from the first attempt on, for a while after a late certificate | One more timer, it adds work in an overload, and blocks still wait for relays |
+| A higher cap on the role weight | A group of light nodes has no honest relay at any cap |
+| **A small quorum works like a small cluster** | Chosen. If up to 32 nodes form a commit quorum and get under 30% of the roles, the leader sends them its parts and blocks, and they send their votes to each other |
+
+The mean is then 171 to 205 ms for the test's three cases. The rule depends only on the weights, and is off for the reference tables, whose smallest quorums get 42 to 62% of the roles. A quorum of
+more than 32 nodes with few of the roles still waits.

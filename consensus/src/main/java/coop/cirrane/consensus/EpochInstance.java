@@ -143,7 +143,9 @@ final class EpochInstance {
     submissions = new SubmissionRouter(context, tree, pacemaker, pipeline.getMempool(), outbox);
 
     escalator = new Escalator(context, certificates, pacemaker, voter, pipeline, escalatedInput);
-    objector = new Objector(context, certificates, tree, pacemaker, pipeline, escalatedInput);
+    objector =
+        new Objector(
+            context, certificates, tree, pacemaker, availability, pipeline, escalatedInput);
     heartbeats = new Heartbeats(context, certificates, pacemaker, availability, voter, proposer);
     monitor =
         new ProgressMonitor(

@@ -229,6 +229,30 @@ class LeaderTermTest extends ClusterTest {
     assertTrue(getCommittedHeight() > height + 2);
   }
 
+  @ParameterizedTest(name = "isSlow={0}")
+  @ValueSource(booleans = {false, true})
+  void aSlowNodeWaitsLongerBeforeItObjects(boolean isSlow) {
+    startCluster();
+    SimulatedNode leader = cluster.getLeader();
+    SimulatedNode node = getFollowers().getLast();
+    node.setSignerDelayMs(isSlow ? 300 : 0);
+    submitForWindows(2);
+    assertEquals(isSlow, node.getStatus().declineReason().isPresent());
+    long healMs = cluster.getWallTimeMs() + 900;
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, _, message) ->
+                !sender.equals(node)
+                    || !(message instanceof Message.InputSubmission)
+                    || cluster.getWallTimeMs() >= healMs);
+    cluster.getNetwork().setSendDelayMs(node, 350);
+
+    submitForWindows(2);
+
+    assertEquals(isSlow, cluster.getLeader().equals(leader));
+  }
+
   @Test
   void aRestartedNodeKnowsTheSuccessors() {
     startCluster();

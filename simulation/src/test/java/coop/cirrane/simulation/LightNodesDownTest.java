@@ -6,8 +6,6 @@ import coop.cirrane.simulation.cluster.ClusterOptions;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -24,11 +22,11 @@ class LightNodesDownTest extends ClusterTest {
     assertTrue(meanLatencyMs < 400, meanLatencyMs + " ms");
   }
 
-  @Test
-  @Tag("known-issue")
-  void knownIssueStepsWaitForConnectedCollectorsAndRelaysThatAreSilent() {
-    long meanLatencyMs = measureMeanLatencyMs(1, 8, /* closesConnections= */ false);
-    assertTrue(meanLatencyMs >= 400, "once this bug is fixed, expect under 400 ms");
+  @ParameterizedTest(name = "seed {0}, {1} running nodes")
+  @CsvSource({"1, 8", "2, 8", "3, 20"})
+  void noStepWaitsForASilentCollectorOrRelay(long seed, int runningCount) {
+    long meanLatencyMs = measureMeanLatencyMs(seed, runningCount, /* closesConnections= */ false);
+    assertTrue(meanLatencyMs < 400, meanLatencyMs + " ms");
   }
 
   private long measureMeanLatencyMs(long seed, int runningCount, boolean closesConnections) {

@@ -83,6 +83,8 @@ public final class Disseminator {
   /** Requires {@link #canSendParts}. */
   void sendInputs(PartId id, byte[] payload) {
     BlockPart part = requireNonNull(partSigner).apply(id, payload);
+    context.send(
+        streamDirectNodes(), new Message.Part(context.getEpochNumber(), part, List.of(), -1));
     sendToGateways(
         id.getRouteView(),
         _ -> {},
@@ -135,7 +137,7 @@ public final class Disseminator {
     long view = signed.block().view();
     context.send(
         IntStream.concat(
-            nextLeader.peek(recipients),
+            IntStream.concat(nextLeader, streamDirectNodes()).peek(recipients),
             byteCount <= MAX_SHORTCUT_BYTES
                 ? relay.streamAllPrimaryRelays(view)
                 : IntStream.empty()),
@@ -151,6 +153,10 @@ public final class Disseminator {
         createMessage);
     relay.onLocalBlock(signed);
     return recipients.build().toArray();
+  }
+
+  private IntStream streamDirectNodes() {
+    return context.schedule.streamDirectNodes().filter(index -> index != context.selfIndex);
   }
 
   /** The copies leave one after another, so those with the longer way go first. */

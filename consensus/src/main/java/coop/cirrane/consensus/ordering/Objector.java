@@ -3,6 +3,7 @@ package coop.cirrane.consensus.ordering;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.pacing.Availability;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
@@ -18,10 +19,13 @@ import java.util.Optional;
  * journal/leader-terms.md.
  */
 public final class Objector {
+  private static final int BUSY_PERCENT = 50;
+
   private final EpochContext context;
   private final CertificateStore certificates;
   private final BlockTree tree;
   private final Pacemaker pacemaker;
+  private final Availability availability;
   private final InputPipeline pipeline;
   private final EscalatedInput escalatedInput;
 
@@ -45,12 +49,14 @@ public final class Objector {
       CertificateStore certificates,
       BlockTree tree,
       Pacemaker pacemaker,
+      Availability availability,
       InputPipeline pipeline,
       EscalatedInput escalatedInput) {
     this.context = context;
     this.certificates = certificates;
     this.tree = tree;
     this.pacemaker = pacemaker;
+    this.availability = availability;
     this.pipeline = pipeline;
     this.escalatedInput = escalatedInput;
   }
@@ -149,7 +155,12 @@ public final class Objector {
     long judgedMs = tipView >= certificates.getNotarizedView() ? nowMs : sampleMs;
     sampleView = certificates.getNotarizedView();
     sampleMs = nowMs;
-    long sentBeforeMs = judgedMs - Tuning.OBJECTION_DELAY_MS - pacemaker.getRoundTripMs();
+    // A slow node also reads certificates late, and in an overload a new leader would not help.
+    boolean isSlow =
+        context.delays.getLoadPercent() >= BUSY_PERCENT
+            || availability.findDeclineReason().isPresent();
+    long sentBeforeMs =
+        judgedMs - Tuning.OBJECTION_DELAY_MS * (isSlow ? 2 : 1) - pacemaker.getRoundTripMs();
     if (pacemaker.getTermWorkMs() < Tuning.OBJECTION_DELAY_MS || sentBeforeMs < resumedMs) {
       return Optional.empty();
     }

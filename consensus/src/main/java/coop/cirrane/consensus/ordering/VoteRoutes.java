@@ -22,11 +22,13 @@ final class VoteRoutes {
   private final EpochContext context;
   private final Schedule schedule;
   private final boolean isHeavyNode;
+  private final boolean isDirectNode;
 
   VoteRoutes(EpochContext context) {
     this.context = context;
     schedule = context.schedule;
     isHeavyNode = schedule.streamHeavyNodes().anyMatch(this::isSelf);
+    isDirectNode = schedule.streamDirectNodes().anyMatch(this::isSelf);
   }
 
   /** Each attempt reaches more nodes, because any collector may withhold. */
@@ -47,6 +49,9 @@ final class VoteRoutes {
     if (!Arrays.stream(collectors).allMatch(context::isConnected)) {
       schedule.streamCollectors(statement).forEach(recipients);
       streamSubstitutes(statement).forEach(recipients);
+    }
+    if (isDirectNode) {
+      schedule.streamDirectNodes().forEach(recipients);
     }
     if (isNullify || attempt > 0) {
       recipients.add(schedule.getLeader(window));
@@ -75,7 +80,10 @@ final class VoteRoutes {
   IntStream streamCertificateRecipients(Statement statement) {
     int[] collectors = schedule.streamCollectors(statement).toArray();
     if (Arrays.stream(collectors).noneMatch(this::isSelf)) {
-      return schedule.streamBackupCollectors(statement, MAX_BACKUP_COUNT).anyMatch(this::isSelf)
+      // A direct node forms every certificate, and most backup collectors are direct nodes.
+      return schedule
+              .streamBackupCollectors(statement, isDirectNode ? SUBSTITUTE_COUNT : MAX_BACKUP_COUNT)
+              .anyMatch(this::isSelf)
           ? context.streamPeers()
           : IntStream.empty();
     }

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.IntToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -32,6 +33,8 @@ public final class Schedule {
 
   private static final int LEADER_CACHE_SIZE = 8;
   private static final int MAX_QUORUM_NODE_PERCENT = 25;
+  private static final int MIN_QUORUM_ROLE_PERCENT = 30;
+  private static final int MAX_DIRECT_NODE_COUNT = 32;
   private static final int HEAVY_WEIGHT_PERCENT = 80;
   private static final int MIN_HEAVY_NODE_COUNT = 16;
 
@@ -48,6 +51,7 @@ public final class Schedule {
   private final Snapshot snapshot;
   private final int[] nodesByWeight;
   private final int[] quorumNodes;
+  private final int[] directNodes;
   private final int heavyNodeCount;
   private final WeightedSampler weightSampler;
   private final List<Zone> zones = new ArrayList<>();
@@ -89,6 +93,14 @@ public final class Schedule {
     // Roles follow weight, since most nodes may be faulty by count. The cap keeps them from
     // piling up on the few nodes whose votes every quorum waits for.
     long roleWeightCap = Math.ceilDiv(2 * snapshot.totalWeight(), snapshot.nodeCount());
+    IntToLongFunction getRoleWeight = index -> Math.min(snapshot.getWeight(index), roleWeightCap);
+    directNodes =
+        quorumNodes.length <= MAX_DIRECT_NODE_COUNT
+                && 100 * Arrays.stream(quorumNodes).mapToLong(getRoleWeight).sum()
+                    < MIN_QUORUM_ROLE_PERCENT
+                        * Arrays.stream(nodesByWeight).mapToLong(getRoleWeight).sum()
+            ? quorumNodes
+            : new int[0];
     for (int zoneIndex = 0;
         zoneIndex < Math.min(zonesByRegion.size(), MAX_ZONE_COUNT);
         zoneIndex++) {
@@ -97,11 +109,7 @@ public final class Schedule {
           Arrays.stream(nodesByWeight)
               .filter(index -> zoneIndexes[index] == currentZoneIndex)
               .toArray();
-      zones.add(
-          new Zone(
-              members,
-              new WeightedSampler(
-                  members, index -> Math.min(snapshot.getWeight(index), roleWeightCap))));
+      zones.add(new Zone(members, new WeightedSampler(members, getRoleWeight::applyAsLong)));
     }
     Arrays.fill(cachedDraws, Long.MIN_VALUE);
   }
@@ -194,6 +202,15 @@ public final class Schedule {
    */
   public IntStream streamQuorumNodes() {
     return Arrays.stream(quorumNodes);
+  }
+
+  /**
+   * Returns the smallest commit quorum if it is small and gets few of the roles, and otherwise
+   * none. Nearly all collectors and relays can then be faulty, so these nodes get blocks from the
+   * leader and votes from each other. See journal/light-nodes-down.md.
+   */
+  public IntStream streamDirectNodes() {
+    return Arrays.stream(directNodes);
   }
 
   public int sampleByWeight(long randomBits) {
