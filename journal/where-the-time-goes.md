@@ -56,3 +56,21 @@ The same run had a longest gap of 1.02 s at a weight change. After the pause of 
 ## With terms and paced records
 
 The question: what do a leader that stays, fewer records and cheaper receipts gain at 600 nodes, and which of the fault and overload steps, never run under rules version 4, is now the worst?
+
+One run of `3a5f1d55`, on another cluster. It had a leak of native memory that was fixed minutes later, so its memory says nothing. The 8 GB data disk of each machine was full after 440 s, which was our error; every node stopped with that cause,
+and the steps from the weight change on are void, as are the last seconds of `delayed`.
+
+| Step | p50; p99, ms | Blocks/s | Records/s | Idle ms/s of the median core | What set the p99 |
+| --- | --- | --- | --- | --- | --- |
+| `cold` | 398; 597 | 11.9 | 81 | 466 | Slow machines |
+| `independent` | 411; 903 | 11.6 | 6,915 | 444 | Our profiler's start on the leader. The other seconds had 465 to 600. |
+| `mean-rate` | 245; 372 | 16.5 | 227 | 682 | |
+| `throttle` | 403; 718 | 12.0 | 86 | 569 | The first two seconds |
+| `stall` | 385; 462 | 12.4 | 142 | 530 | |
+| `kill-leader` | 371; 776 | 12.0 | 116 | 525 | Gaps of 235 to 335 ms |
+| `pause-independent` | 466; 2,010 | 11.1 | 6,611 | 441 | The returning nodes, which needed 11 s |
+| `flood` | 423; 732 | 10.0 | 70 | 532 | Objections ended 13 terms |
+| `delayed` | 485; 1,093 | 7.5 | 7,208 | 254 | Nodes that lost over 15% of their core, and lagged by up to 7 s |
+
+Two guesses were wrong. Terms removed the changes of leader, and left the median under prompt votes where it was: a decision takes about 2.5 block intervals and 130 ms, and the leader's replica thread, at 510 ms a second, sets the interval.
+At 7/s a block still cost the leader 24 ms and a follower 11, so most of that is a fixed cost. And pacing did not lower the number of records, which rose from 5,287 a second, although the median from the deciding answer fell by 230 ms.
