@@ -8,7 +8,7 @@ split of it. A lower limit per member would only raise the number of members tha
 honest member's backlog. No member is blocked: the reserve admits more as its proposals are decided or withdrawn, and holds 1,020 proposals if they are submitted together.
 
 **Batch spacing.** Faulty signers can split their ballots into many leaves, and so raise the time between batches. Honest members with slow webhooks send the same
-leaves, and each costs every node the same work, so ignoring them would overload the cluster. The effect is capped at 150 ms between batches and 704 proposals in one.
+leaves, and each costs every node the same work, so ignoring them would overload the cluster. The effect is capped at 150 ms between batches and 704 proposals in one. Rules version 4 has no leaves, and no spacing of batches: every block opens the proposals that wait.
 
 **Frequent boundaries** no longer starve the oldest proposals; see [backlog-delays-ballots-after-boundary.md](backlog-delays-ballots-after-boundary.md).
 

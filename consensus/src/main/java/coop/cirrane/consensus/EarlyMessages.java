@@ -13,7 +13,8 @@ import java.util.function.BiConsumer;
  * Holds messages of the next epoch, which a faster node can send just before this node enters it.
  */
 final class EarlyMessages {
-  private static final int MAX_COUNT_PER_PEER = 8;
+  /** Covers the parts of a large first block, which can all come from one relay. */
+  private static final int MAX_COUNT_PER_PEER = 32;
 
   /** Each peer may hold this much, whatever the others hold. It covers votes and small blocks. */
   static final int RESERVED_BYTES_PER_PEER = 4 << 10;

@@ -17,7 +17,7 @@ class EarlyMessagesTest {
   @Test
   void limitsEachPeerInBytesAndInCount() {
     earlyMessages.add("oversized", createProposal(EarlyMessages.MAX_BYTES_PER_PEER));
-    for (int index = 0; index < 20; index++) {
+    for (int index = 0; index < 40; index++) {
       earlyMessages.add("large", createProposal(EarlyMessages.MAX_BYTES_PER_PEER / 3));
       earlyMessages.add("small", createProposal(0));
     }
@@ -25,7 +25,7 @@ class EarlyMessagesTest {
     Multiset<String> senders = drainSenders();
     assertEquals(0, senders.count("oversized"));
     assertEquals(2, senders.count("large"));
-    assertEquals(8, senders.count("small"));
+    assertEquals(32, senders.count("small"));
     assertEquals(0, drainSenders().size());
   }
 

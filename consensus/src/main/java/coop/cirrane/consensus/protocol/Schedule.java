@@ -109,7 +109,7 @@ public final class Schedule {
           Arrays.stream(nodesByWeight)
               .filter(index -> zoneIndexes[index] == currentZoneIndex)
               .toArray();
-      zones.add(new Zone(members, new WeightedSampler(members, getRoleWeight::applyAsLong)));
+      zones.add(new Zone(members, new WeightedSampler(members, getRoleWeight)));
     }
     Arrays.fill(cachedDraws, Long.MIN_VALUE);
   }

@@ -157,6 +157,16 @@ class CertificateStoreTest {
     assertEquals(List.of(parent, skipped, highest), store.getCertificatesFrom(31));
   }
 
+  @ParameterizedTest
+  @CsvSource({"23, false", "24, true"})
+  void aFirstBlockTravelsWithTheFinalizationThatContinuesItsTerm(long view, boolean isIncluded) {
+    add(VoteKind.FINALIZE, view);
+
+    assertEquals(
+        isIncluded ? List.of(store.findFinalization(view).orElseThrow()) : List.of(),
+        store.getJustification(fixture.forgeBlock(32, 31, HASH, 0).header()));
+  }
+
   @Test
   void theCertificatesForAPeerFitOneMessage() {
     add(VoteKind.FINALIZE, 0);
