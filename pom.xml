@@ -24,6 +24,7 @@
   </modules>
 
   <properties>
+    <aws-sdk.version>2.61.10</aws-sdk.version>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
     <maven.compiler.release>25</maven.compiler.release>

@@ -1,5 +1,7 @@
 package coop.cirrane.cli;
 
+import coop.cirrane.node.audit.SegmentSource;
+import coop.cirrane.node.objectstore.ArchiveUrl;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
 import picocli.CommandLine.TypeConversionException;
@@ -11,6 +13,17 @@ final class LocalPaths {
       Pattern.compile("[^/:]+:(?!(?<=(?:^|[-_ T])[0-2][0-9]:)[0-5][0-9](?![0-9]))");
 
   private LocalPaths() {}
+
+  /** Parses an argument that may also be the URL of an archive. */
+  static SegmentSource parseSource(String text) {
+    try {
+      return ArchiveUrl.isUrl(text)
+          ? new SegmentSource(ArchiveUrl.parse(text))
+          : SegmentSource.of(parsePath(text));
+    } catch (IllegalArgumentException e) {
+      throw new TypeConversionException(e.getMessage());
+    }
+  }
 
   static Path parsePath(String text) {
     if (text.isEmpty()) {

@@ -1,6 +1,7 @@
 package coop.cirrane.cli;
 
 import com.google.common.collect.ImmutableMap;
+import coop.cirrane.node.audit.SegmentSource;
 import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -139,6 +140,7 @@ public final class Main {
         .registerConverter(Duration.class, DurationConverter::parseDuration)
         .registerConverter(URI.class, ConnectionOptions::parseNodeUrl)
         .registerConverter(Path.class, LocalPaths::parsePath)
+        .registerConverter(SegmentSource.class, LocalPaths::parseSource)
         .setParameterExceptionHandler(errorReporter)
         .setExecutionExceptionHandler(errorReporter);
     int exitCode;

@@ -12,7 +12,7 @@ class ArgumentsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "s3://archive/cirrane",
+        "gs://archive/cirrane",
         "user@nas:/srv",
         "nas:backups",
         "user@nas:2027/backup",

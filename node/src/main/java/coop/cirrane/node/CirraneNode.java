@@ -53,6 +53,7 @@ import coop.cirrane.node.signer.CachingSignatureScheme;
 import coop.cirrane.node.signer.LocalSigner;
 import coop.cirrane.node.signer.RemoteSigner;
 import coop.cirrane.node.signer.SigningService;
+import coop.cirrane.node.storage.ArchiveTier;
 import coop.cirrane.node.storage.LedgerStorage;
 import coop.cirrane.node.storage.StorageMaintenance;
 import coop.cirrane.node.transport.PeerTransport;
@@ -153,6 +154,7 @@ public final class CirraneNode implements AutoCloseable {
         new NodeIdentity(
             config.nodeId(), signer.getEd25519Key(), signer.getBlsKey(), tlsKey.computeKeyHash());
     storage = resources.add(LedgerStorage.open(directory.getRoot(), genesis, scheme, this::fail));
+    resources.add(ArchiveTier.start(storage, scheme, config.archive(), meterRegistry));
     BlockLog blockLog = resources.add(new BlockLog(directory.getBlockLogDirectory()));
     List<SignedBlock> storedBlocks = blockLog.load();
     List<JournalRecord> journalRecords = signer.getRecords();

@@ -18,7 +18,7 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "status",
     description =
-        "Show the weight that a node reaches against each threshold. Exits with 1 if a type cannot pass, the ledger awaits its upgrade, its time is ahead of the clocks, the node's policy or webhook is broken, or a mirror is not current.")
+        "Show the weight that a node reaches against each threshold. Exits with 1 if a type cannot pass, the ledger awaits its upgrade, its time is ahead of the clocks, the node's policy or webhook is broken, its archive tier fails, or a mirror is not current.")
 public final class StatusCommand implements Callable<Integer> {
   @Mixin private Output output;
   @Mixin private ConnectionOptions connection;
@@ -33,6 +33,7 @@ public final class StatusCommand implements Callable<Integer> {
               && (status.ballots() == null || status.ballots().unknownTypes().isEmpty())
               && status.ledgerLeadMs() == null
               && status.upgrade() == null
+              && (status.archive() == null || status.archive().fault() == null)
               && (status.mirror() == null || status.mirror().isCurrent())
           ? ExitCode.SUCCESS
           : ExitCode.NEGATIVE_RESULT;

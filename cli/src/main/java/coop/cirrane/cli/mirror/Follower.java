@@ -7,6 +7,7 @@ import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.UnsupportedRulesException;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.node.mirror.MirrorLedger;
+import coop.cirrane.node.objectstore.ArchiveWaits;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -50,15 +51,17 @@ final class Follower implements AutoCloseable {
         .name(name)
         .daemon()
         .start(
-            () -> {
-              try {
-                loop.run();
-              } catch (InterruptedException _) {
-                // The mirror is closing.
-              } catch (IOException | RuntimeException | Error e) {
-                onFailure.accept(e);
-              }
-            });
+            () ->
+                ArchiveWaits.runWithWaits(
+                    () -> {
+                      try {
+                        loop.run();
+                      } catch (InterruptedException _) {
+                        // The mirror is closing.
+                      } catch (IOException | RuntimeException | Error e) {
+                        onFailure.accept(e);
+                      }
+                    }));
   }
 
   private void fetchSegments() throws InterruptedException {

@@ -7,9 +7,11 @@ import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.node.api.MirrorServer;
 import coop.cirrane.node.config.ApiConfig;
+import coop.cirrane.node.config.ArchiveConfig;
 import coop.cirrane.node.explorer.ExplorerRoutes;
 import coop.cirrane.node.mirror.MirrorLedger;
 import coop.cirrane.node.runtime.Resources;
+import coop.cirrane.node.storage.ArchiveTier;
 import coop.cirrane.node.storage.QueryIndexes;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -37,7 +39,8 @@ final class Mirror implements AutoCloseable {
       Genesis genesis,
       Path dataDirectory,
       ApiConfig api,
-      @Nullable Path caFile) {
+      @Nullable Path caFile,
+      @Nullable ArchiveConfig archive) {
     Config {
       checkArgument(
           sourceUrls.size() <= Sources.MAX_COUNT,
@@ -56,11 +59,14 @@ final class Mirror implements AutoCloseable {
                   config.genesis(),
                   NativeSignatureScheme.INSTANCE,
                   this::fail));
+      PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+      resources.add(
+          ArchiveTier.start(ledger.getStorage(), ledger.scheme(), config.archive(), registry));
       QueryIndexes indexes = resources.add(new QueryIndexes(ledger.getStorage()));
       indexes.start();
       Sources sources =
           resources.add(new Sources(config.sourceUrls(), config.genesis(), config.caFile()));
-      PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+
       MirrorReporter reporter = new MirrorReporter(ledger, sources, indexes);
       reporter.registerMetrics(registry);
       MirrorServer server =

@@ -8,8 +8,10 @@ import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.GenesisOption;
 import coop.cirrane.cli.node.ServiceProcess;
 import coop.cirrane.core.receipt.VerificationException;
+import coop.cirrane.node.audit.SegmentSource;
 import coop.cirrane.node.config.Addresses;
 import coop.cirrane.node.config.ApiConfig;
+import coop.cirrane.node.config.ArchiveConfig;
 import coop.cirrane.node.mirror.ForkException;
 import java.io.IOException;
 import java.net.URI;
@@ -75,6 +77,21 @@ public final class MirrorCommand implements Callable<Integer> {
       description = "PEM certificates that https sources are checked against (default: the JDK's).")
   private @Nullable Path caFile;
 
+  @Option(
+      names = "--archive",
+      paramLabel = "URL",
+      description = "Move old segments to this directory or s3:// URL.")
+  private @Nullable SegmentSource archive;
+
+  @Option(
+      names = "--archive-keep-days",
+      paramLabel = "N",
+      description =
+          "How long a segment stays on the local disk (default: "
+              + ArchiveConfig.DEFAULT_KEEP_DAYS
+              + ").")
+  private @Nullable Integer keepDays;
+
   @Override
   public Integer call() throws IOException {
     checkArgument(!dataDirectory.toString().isBlank(), "--data-dir must not be empty");
@@ -83,13 +100,21 @@ public final class MirrorCommand implements Callable<Integer> {
         (tlsCertificateFile == null) == (tlsKeyFile == null),
         "--tls-certificate-file and --tls-key-file require each other");
     checkArgument(caFile == null || Files.isReadable(caFile), "cannot read --ca-file %s", caFile);
+    checkArgument(keepDays == null || archive != null, "--archive-keep-days requires --archive");
+    checkArgument(
+        keepDays == null || keepDays >= 0, "--archive-keep-days must be >= 0, got %s", keepDays);
     Mirror.Config config =
         new Mirror.Config(
             sourceUrls,
             genesisOption.readGenesis(),
             dataDirectory,
             new ApiConfig(listenAddress, tlsCertificateFile, tlsKeyFile, allowedHosts, Path.of("")),
-            caFile);
+            caFile,
+            // No vote shares the link of a mirror, whose disk must keep up with a copy of the
+            // history.
+            archive == null
+                ? null
+                : new ArchiveConfig(archive.url().toString(), keepDays, Long.MAX_VALUE));
     ServiceProcess process = new ServiceProcess();
     Mirror mirror = new Mirror(config);
     try {

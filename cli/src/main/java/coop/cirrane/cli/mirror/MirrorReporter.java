@@ -1,5 +1,6 @@
 package coop.cirrane.cli.mirror;
 
+import coop.cirrane.core.api.ArchiveStatus;
 import coop.cirrane.core.api.BallotHealth;
 import coop.cirrane.core.api.ClusterStatus;
 import coop.cirrane.core.api.MirrorStatus;
@@ -13,6 +14,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Derives a mirror's status and metrics. Thread-safe. */
@@ -23,8 +25,9 @@ record MirrorReporter(MirrorLedger ledger, Sources sources, QueryIndexes indexes
 
     boolean isCurrent = isCurrent();
     Epoch epoch = ledger.readState(LedgerState::epoch);
+    Optional<ArchiveStatus> archive = ledger.archive().findTierStatus();
     return new ClusterStatus(
-        explainProgress(isCurrent),
+        archive.map(ArchiveStatus::explainFault).orElse("") + explainProgress(isCurrent),
         NODE_ID,
         isCurrent ? "mirroring" : "catching_up",
         epoch.number(),
@@ -42,7 +45,8 @@ record MirrorReporter(MirrorLedger ledger, Sources sources, QueryIndexes indexes
         null,
         null,
         new MirrorStatus(
-            isCurrent, ledger.archive().getLedgerSize(), getHeadTimeMs(), sources.describe()));
+            isCurrent, ledger.archive().getLedgerSize(), getHeadTimeMs(), sources.describe()),
+        archive.orElse(null));
   }
 
   private boolean isCurrent() {

@@ -11,6 +11,7 @@ import coop.cirrane.cli.TemporaryDirectory;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.receipt.VerificationException;
 import coop.cirrane.node.audit.ArchiveWriter;
+import coop.cirrane.node.audit.SegmentSource;
 import coop.cirrane.node.storage.LedgerStorage;
 import coop.cirrane.node.storage.segment.PageCopyFiles;
 import java.io.IOException;
@@ -31,7 +32,7 @@ public final class BackupCommand implements Callable<Integer> {
       names = "--data-dir",
       required = true,
       paramLabel = "DIR",
-      description = "The node's data directory.")
+      description = "The data directory of a node or a mirror. Its archived segments are included.")
   private Path dataDirectory;
 
   @Mixin private GenesisOption genesisOption;
@@ -40,8 +41,9 @@ public final class BackupCommand implements Callable<Integer> {
       names = "--output",
       required = true,
       paramLabel = "DIR",
-      description = "The backup. The blocks that it lacks are copied, and the others are checked.")
-  private Path backupDirectory;
+      description =
+          "The backup's directory or s3:// URL. The blocks that it lacks are copied, and the others are checked.")
+  private SegmentSource backup;
 
   @Mixin private Output output;
 
@@ -53,7 +55,13 @@ public final class BackupCommand implements Callable<Integer> {
         "%s is not a node's data directory",
         dataDirectory);
     ObjectNode result = Output.createObject();
-    try (ArchiveWriter writer = new ArchiveWriter(backupDirectory, genesis.ledgerId());
+    Path backupDirectory =
+        backup.findDirectory().isPresent()
+            ? backup.findDirectory().get()
+            : Files.createTempDirectory("cirrane-backup-");
+    try (var _ =
+            backup.findDirectory().isPresent() ? null : new TemporaryDirectory(backupDirectory);
+        ArchiveWriter writer = new ArchiveWriter(backup, backupDirectory, genesis.ledgerId());
         var _ =
             TemporaryDirectory.deleteOnSignal(
                 backupDirectory.resolve(ArchiveWriter.STAGING_DIRECTORY))) {

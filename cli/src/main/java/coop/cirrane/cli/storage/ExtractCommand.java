@@ -27,6 +27,7 @@ import coop.cirrane.core.receipt.VerifiedReceipt;
 import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.node.audit.LedgerCopy;
+import coop.cirrane.node.audit.SegmentSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,8 +50,9 @@ public final class ExtractCommand {
         names = "--data-dir",
         required = true,
         paramLabel = "DIR",
-        description = "A backup, an exported archive or a node's data directory. It is only read.")
-    private Path dataDirectory;
+        description =
+            "A node's data directory, or the directory or s3:// URL of a backup or an archive. It is only read.")
+    private SegmentSource dataDirectory;
 
     @Option(
         names = "--cache-dir",

@@ -17,11 +17,10 @@ import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.node.audit.Auditor;
-import coop.cirrane.node.storage.LedgerStorage;
+import coop.cirrane.node.audit.SegmentSource;
 import coop.cirrane.node.storage.segment.PageCopyFiles;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -44,8 +43,8 @@ final class LedgerSourceOptions {
       names = "--data-dir",
       paramLabel = "DIR",
       description =
-          "A node's data directory, a backup or an exported archive. The node may be running.")
-  private @Nullable Path dataDirectory;
+          "A node's data directory, or the directory or s3:// URL of a backup or an archive. The node may be running.")
+  private @Nullable SegmentSource dataDirectory;
 
   @Mixin private GenesisOption genesisOption;
 
@@ -79,7 +78,7 @@ final class LedgerSourceOptions {
         new ReceiptVerifier(NativeSignatureScheme.INSTANCE, genesis), 1, 2, caFile);
   }
 
-  Optional<Path> findDataDirectory() {
+  Optional<SegmentSource> findDataDirectory() {
     return Optional.ofNullable(dataDirectory);
   }
 
@@ -106,10 +105,10 @@ final class LedgerSourceOptions {
             NativeSignatureScheme.INSTANCE,
             onExecuted.andThen(new AuditProgress(output)))) {
       if (dataDirectory != null) {
-        auditor.addDirectory(dataDirectory);
-        Path segmentDirectory = dataDirectory.resolve(LedgerStorage.SEGMENTS_DIRECTORY);
-        if (Files.isDirectory(segmentDirectory)) {
-          PageCopyFiles.checkSyncedEnd(segmentDirectory);
+        auditor.addSegments(dataDirectory);
+        Optional<Path> segmentDirectory = dataDirectory.findNodeSegments();
+        if (segmentDirectory.isPresent()) {
+          PageCopyFiles.checkSyncedEnd(segmentDirectory.get());
         }
       } else {
         try (RemoteLedger remote = connect(genesis)) {

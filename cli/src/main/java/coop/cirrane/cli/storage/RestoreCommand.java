@@ -6,6 +6,7 @@ import coop.cirrane.cli.TemporaryDirectory;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.node.audit.LedgerRestorer;
+import coop.cirrane.node.audit.SegmentSource;
 import coop.cirrane.node.disk.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,8 +25,14 @@ public final class RestoreCommand implements Callable<Integer> {
       names = "--from",
       required = true,
       paramLabel = "DIR",
-      description = "The backup or archive.")
-  private Path archiveDirectory;
+      description = "The directory or s3:// URL of the backup or archive.")
+  private SegmentSource source;
+
+  @Option(
+      names = "--keep-archived",
+      description =
+          "Leave the old segments in the archive tier that --from names, which the node must then be configured with.")
+  private boolean keepsArchived;
 
   @Option(
       names = "--data-dir",
@@ -49,7 +56,8 @@ public final class RestoreCommand implements Callable<Integer> {
           output,
           () ->
               LedgerRestorer.restore(
-                  archiveDirectory,
+                  source,
+                  keepsArchived,
                   locked.getRoot(),
                   genesis,
                   NativeSignatureScheme.INSTANCE,

@@ -8,6 +8,7 @@ import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.node.TestSupport;
 import coop.cirrane.node.config.ApiConfig;
+import coop.cirrane.node.config.ArchiveConfig;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A mirror in the test's process. */
 final class TestMirror implements AutoCloseable {
@@ -27,14 +29,20 @@ final class TestMirror implements AutoCloseable {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   TestMirror(Genesis genesis, Path directory, URI... sourceUrls) throws IOException {
+    this(genesis, directory, null, List.of(sourceUrls));
+  }
+
+  TestMirror(Genesis genesis, Path directory, @Nullable ArchiveConfig archive, List<URI> sourceUrls)
+      throws IOException {
     mirror =
         new Mirror(
             new Mirror.Config(
-                List.of(sourceUrls),
+                sourceUrls,
                 genesis,
                 directory,
                 ApiConfig.createDefault("127.0.0.1:" + findFreePort()),
-                null));
+                null,
+                archive));
   }
 
   private static int findFreePort() throws IOException {

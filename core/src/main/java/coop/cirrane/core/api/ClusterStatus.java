@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param ledgerLeadMs null unless the ledger's time is ahead of the clocks
  * @param upgrade null from rules version 4 on
  * @param mirror null from a node. A mirror reaches no voter, and reports no thresholds.
+ * @param archive null without an archive tier
  */
 public record ClusterStatus(
     String explanation,
@@ -34,7 +35,8 @@ public record ClusterStatus(
     BallotHealth ballots,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long ledgerLeadMs,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Upgrade upgrade,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable MirrorStatus mirror) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable MirrorStatus mirror,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ArchiveStatus archive) {
 
   /**
    * The consents to the upgrade to rules version 4 that the answering node holds.

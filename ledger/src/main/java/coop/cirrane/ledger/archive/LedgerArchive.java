@@ -1,5 +1,6 @@
 package coop.cirrane.ledger.archive;
 
+import coop.cirrane.core.api.ArchiveStatus;
 import coop.cirrane.core.api.EntryBallots;
 import coop.cirrane.core.api.KeyHistory;
 import coop.cirrane.core.ballot.BallotProof;
@@ -54,6 +55,11 @@ public interface LedgerArchive {
    * {@link #findDecisionIndex} says nothing about earlier entries.
    */
   long getFirstHeldIndex();
+
+  /** Returns empty without an archive tier. It does not wait for that. */
+  default Optional<ArchiveStatus> findTierStatus() {
+    return Optional.empty();
+  }
 
   Optional<Epoch> findEpoch(long epochNumber);
 

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.consensus.collect.FairQueue;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;
+import coop.cirrane.node.objectstore.ArchiveWaits;
 import java.net.InetAddress;
 import java.util.LinkedHashSet;
 import java.util.concurrent.CompletionException;
@@ -34,11 +35,12 @@ final class QueryExecutor implements AutoCloseable {
   private final ExecutorService threads =
       Executors.newFixedThreadPool(
           THREAD_COUNT,
-          Thread.ofPlatform()
-              .name("api-query-", 0)
-              .priority(Thread.MIN_PRIORITY + 1)
-              .daemon()
-              .factory());
+          ArchiveWaits.allowWaits(
+              Thread.ofPlatform()
+                  .name("api-query-", 0)
+                  .priority(Thread.MIN_PRIORITY + 1)
+                  .daemon()
+                  .factory()));
 
   private int busyThreadCount;
   private boolean isClosed;

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.consensus.read.Reachability;
+import coop.cirrane.core.api.ArchiveStatus;
 import coop.cirrane.core.api.BallotHealth;
 import coop.cirrane.core.api.ClusterStatus;
 import coop.cirrane.core.api.VersionStatus;
@@ -17,6 +18,7 @@ import coop.cirrane.node.health.VoterFault;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** Explains which decisions the reachable nodes can make. */
@@ -94,8 +96,10 @@ final class StatusRoute {
     List<String> exhaustedQuotas = charter.listExhaustedQuotas();
     BallotHealth ballots = node.ballotHealth().get();
     PresentTime present = gateway.readPresentTime();
+    Optional<ArchiveStatus> archive = node.archive().findTierStatus();
     return new ClusterStatus(
         explainOwnFaults(status)
+            + archive.map(ArchiveStatus::explainFault).orElse("")
             + present.explainLedgerLead()
             + ballots.explain()
             + progress
@@ -117,7 +121,8 @@ final class StatusRoute {
         ballots,
         present.findLedgerLeadMs(),
         status.upgrade().orElse(null),
-        null);
+        null,
+        archive.orElse(null));
   }
 
   /** Returns the nodes that give no ballots, heaviest first. */

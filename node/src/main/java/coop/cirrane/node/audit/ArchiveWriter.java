@@ -10,9 +10,12 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.receipt.VerificationException;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.node.disk.DurableFiles;
+import coop.cirrane.node.objectstore.ObjectStore;
 import coop.cirrane.node.storage.LedgerStorage;
+import coop.cirrane.node.storage.segment.ArchivedSegments;
 import coop.cirrane.node.storage.segment.SegmentFile;
 import coop.cirrane.node.storage.segment.SegmentLog;
+import coop.cirrane.node.storage.segment.SegmentReference;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -20,7 +23,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -31,7 +33,11 @@ import java.util.Optional;
 public final class ArchiveWriter implements Closeable {
   public static final String STAGING_DIRECTORY = "staging.tmp";
 
+  private final SegmentSource target;
+
+  /** The target, or a temporary directory if that is a bucket. */
   private final Path directory;
+
   private final FileChannel lockFile;
 
   /** The log of the staging directory. */
@@ -45,6 +51,19 @@ public final class ArchiveWriter implements Closeable {
   private boolean hasIncompleteWrite;
 
   public ArchiveWriter(Path directory, Digest ledgerId) throws IOException {
+    this(SegmentSource.of(directory), directory, ledgerId);
+  }
+
+  /** {@code directory} is the target's own, or an empty one for a bucket. */
+  public ArchiveWriter(SegmentSource target, Path directory, Digest ledgerId) throws IOException {
+    this.target = target;
+    try (ObjectStore store = target.url().openStore()) {
+      // A backup rewrites its last segment, whose hashes the owner of an archive tier keeps.
+      checkArgument(
+          !store.listObjects().containsKey(ArchivedSegments.MARKER_NAME),
+          "%s is the archive tier of a node or a mirror; a backup needs another location",
+          target);
+    }
     checkArgument(
         !Files.exists(directory.resolve(LedgerStorage.SEGMENTS_DIRECTORY))
             && !Files.exists(
@@ -60,15 +79,17 @@ public final class ArchiveWriter implements Closeable {
       Path staging = directory.resolve(STAGING_DIRECTORY);
       LedgerStorage.deleteDirectory(staging);
       Files.createDirectory(staging);
-      Map.Entry<Long, Path> lastFile = SegmentFile.listFiles(directory).lastEntry();
-      long lastFileHeight = lastFile == null ? 1 : lastFile.getKey();
+      long lastFileHeight = 1;
       long endHeight = 1;
-      if (lastFile != null) {
-        endHeight = checkLastFile(directory, lastFileHeight);
-        Files.copy(
-            lastFile.getValue(),
-            staging.resolve(SegmentFile.formatName(lastFileHeight)),
-            StandardCopyOption.COPY_ATTRIBUTES);
+      try (SegmentListing listing = new SegmentListing(target)) {
+        if (!listing.firstHeights.isEmpty()) {
+          lastFileHeight = listing.firstHeights.last();
+          endHeight = checkLastFile(target, lastFileHeight);
+          Files.copy(
+              listing.fetchFile(lastFileHeight),
+              staging.resolve(SegmentFile.formatName(lastFileHeight)),
+              StandardCopyOption.COPY_ATTRIBUTES);
+        }
       }
       log = new SegmentLog(staging, LedgerStorage.MAX_SEGMENT_BYTES);
       appender = log.recover(lastFileHeight, lastFileHeight - 1, Long.MAX_VALUE, Long.MAX_VALUE);
@@ -88,7 +109,7 @@ public final class ArchiveWriter implements Closeable {
         check(
             readBlock(1).header().parentHash().equals(ledgerId),
             "%s holds another ledger than %s",
-            directory,
+            target,
             ledgerId);
         lastHash = readBlock(getNextHeight() - 1).block().hash();
       }
@@ -102,7 +123,7 @@ public final class ArchiveWriter implements Closeable {
    * Returns the height after the file. The recovery would cut the file at its damage and seal it,
    * which would hide the loss.
    */
-  private static long checkLastFile(Path directory, long firstHeight) throws IOException {
+  private static long checkLastFile(SegmentSource directory, long firstHeight) throws IOException {
     try (SegmentReader reader = new SegmentReader(directory, firstHeight, "")) {
       long endHeight = firstHeight;
       while (reader.readNext() != null) {
@@ -118,11 +139,16 @@ public final class ArchiveWriter implements Closeable {
   private ArchivedBlock readBlock(long height) throws IOException {
     byte[] payload = log.read(height);
     if (payload == null) {
-      try (SegmentLog published = new SegmentLog(directory, LedgerStorage.MAX_SEGMENT_BYTES)) {
-        payload = published.read(height);
+      try (SegmentListing listing = new SegmentListing(target)) {
+        Long firstHeight = listing.firstHeights.floor(height);
+        if (firstHeight != null) {
+          try (SegmentFile file = new SegmentFile(listing.fetchFile(firstHeight), firstHeight)) {
+            payload = file.readPayload(file.readSealedOffset(height), height);
+          }
+        }
       }
     }
-    check(payload != null, "block %s in %s is missing or damaged", height, directory);
+    check(payload != null, "block %s in %s is missing or damaged", height, target);
     return ByteReader.decode(requireNonNull(payload), ArchivedBlock::read);
   }
 
@@ -136,7 +162,7 @@ public final class ArchiveWriter implements Closeable {
         archived.header().parentHash().equals(lastHash),
         "block %s does not continue the chain in %s",
         archived.height(),
-        directory);
+        target);
     if (appender.isFull()) {
       publishStagedFile();
     }
@@ -151,6 +177,10 @@ public final class ArchiveWriter implements Closeable {
    * may be running. Then checks that the archive's older blocks are intact and of the same chain.
    */
   public void copyFrom(Path dataDirectory) throws IOException {
+    copyFrom(SegmentSource.of(dataDirectory));
+  }
+
+  public void copyFrom(SegmentSource dataDirectory) throws IOException {
     long previousHeight = getNextHeight() - 1;
     Digest previousHash = lastHash;
     try (SegmentReader reader = new SegmentReader(dataDirectory, getNextHeight())) {
@@ -162,7 +192,7 @@ public final class ArchiveWriter implements Closeable {
     }
     publishStagedFile();
     if (previousHeight > 0) {
-      SegmentReader.verifyPrefix(directory, ledgerId, previousHeight, previousHash);
+      SegmentReader.verifyPrefix(target, ledgerId, previousHeight, previousHash);
       if (lastHash.equals(previousHash)) {
         checkSameChain(dataDirectory);
       }
@@ -170,14 +200,14 @@ public final class ArchiveWriter implements Closeable {
   }
 
   /** Without a copied block, no parent hash has linked {@code dataDirectory} to the archive. */
-  private void checkSameChain(Path dataDirectory) throws IOException {
+  private void checkSameChain(SegmentSource dataDirectory) throws IOException {
     Optional<ArchivedBlock> last = SegmentReader.findLastBlock(dataDirectory, getNextHeight() - 1);
     check(
         last.isPresent()
             && last.get().block().hash().equals(readBlock(last.get().height()).block().hash()),
         "%s holds no blocks, or another chain than %s",
         dataDirectory,
-        directory);
+        target);
   }
 
   /** Seals the staged file, and moves it to the archive. */
@@ -187,9 +217,26 @@ public final class ArchiveWriter implements Closeable {
     log.sync();
     hasIncompleteWrite = false;
     for (Path file : MoreFiles.listFiles(log.getDirectory())) {
-      Files.move(file, directory.resolve(file.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+      if (target.findDirectory().isPresent()) {
+        Files.move(file, directory.resolve(file.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+      } else {
+        uploadFile(file);
+      }
     }
     DurableFiles.sync(directory);
+  }
+
+  private void uploadFile(Path file) throws IOException {
+    hasIncompleteWrite = true;
+    String name = file.getFileName().toString();
+    Path copy = directory.resolve("upload.tmp");
+    try (ObjectStore store = target.url().openStore()) {
+      store.writeObject(name, () -> Files.newInputStream(file), Files.size(file), true);
+      store.copyObject(name, copy, SegmentReference.MAX_BYTE_COUNT, _ -> {});
+    }
+    check(Files.mismatch(file, copy) < 0, "%s%s differs from what was written", target, name);
+    Files.delete(file);
+    hasIncompleteWrite = false;
   }
 
   private void releaseResources() throws IOException {

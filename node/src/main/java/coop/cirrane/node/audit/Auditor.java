@@ -152,6 +152,10 @@ public final class Auditor implements Closeable {
    * Adds the blocks of a directory up to its last head, and also checks what is stored with them.
    */
   public void addDirectory(Path directory) throws IOException {
+    addSegments(SegmentSource.of(directory));
+  }
+
+  public void addSegments(SegmentSource directory) throws IOException {
     TaskWindow<ArchivedBlock> decoded =
         new TaskWindow<>(
             decodingPool, archived -> addBlock(archived.block(), archived.head(), archived));

@@ -34,7 +34,7 @@ public final class LedgerCopy implements Closeable {
   }
 
   /** Adds the blocks of {@code source} that the copy lacks. */
-  public void addBlocks(Path source, BiConsumer<ExecutedBlock, ArchivedBlock> onExecuted)
+  public void addBlocks(SegmentSource source, BiConsumer<ExecutedBlock, ArchivedBlock> onExecuted)
       throws IOException {
     Ledger ledger = storage.getLedger();
     verifyCachedBlocks(source, ledger.getFinalizedState().height());
@@ -56,7 +56,7 @@ public final class LedgerCopy implements Closeable {
   }
 
   /** A proof from the copy must be one that {@code source} alone gives too. */
-  private void verifyCachedBlocks(Path source, long cachedHeight) throws IOException {
+  private void verifyCachedBlocks(SegmentSource source, long cachedHeight) throws IOException {
     if (cachedHeight > 0) {
       try {
         SegmentReader.verifyPrefix(
@@ -73,10 +73,12 @@ public final class LedgerCopy implements Closeable {
 
   /** Adds all blocks of {@code source} to an empty copy, and checks their signatures too. */
   public Auditor.Report auditBlocks(
-      Path source, SignatureScheme scheme, BiConsumer<ExecutedBlock, ArchivedBlock> onExecuted)
+      SegmentSource source,
+      SignatureScheme scheme,
+      BiConsumer<ExecutedBlock, ArchivedBlock> onExecuted)
       throws IOException {
     try (Auditor auditor = Auditor.createInto(storage.getLedger(), scheme, onExecuted)) {
-      auditor.addDirectory(source);
+      auditor.addSegments(source);
       return auditor.awaitChecks();
     }
   }

@@ -6,12 +6,16 @@ import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.archive.ArchivedBlock;
+import coop.cirrane.node.config.ArchiveConfig;
 import coop.cirrane.node.disk.DurableFiles;
+import coop.cirrane.node.storage.ArchiveTier;
 import coop.cirrane.node.storage.LedgerStorage;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 
 /**
@@ -20,11 +24,29 @@ import java.util.function.BiConsumer;
 public final class LedgerRestorer {
   public static final String STAGING_DIRECTORY = "restore.tmp";
 
+  private static final int BLOCK_OVERHEAD_BYTES = 512;
+
   private LedgerRestorer() {}
 
   /** Leaves {@code dataDirectory} without a ledger if it fails or is killed. */
   public static Auditor.Report restore(
       Path archiveDirectory,
+      Path dataDirectory,
+      Genesis genesis,
+      SignatureScheme scheme,
+      BiConsumer<ExecutedBlock, ArchivedBlock> onExecuted)
+      throws IOException {
+    return restore(
+        SegmentSource.of(archiveDirectory), false, dataDirectory, genesis, scheme, onExecuted);
+  }
+
+  /**
+   * With {@code keepsArchived}, the source is an archive tier, and its segments do not stay on the
+   * local disk.
+   */
+  public static Auditor.Report restore(
+      SegmentSource source,
+      boolean keepsArchived,
       Path dataDirectory,
       Genesis genesis,
       SignatureScheme scheme,
@@ -43,9 +65,23 @@ public final class LedgerRestorer {
     try {
       Auditor.Report report;
       try (LedgerStorage storage = LedgerStorage.open(staging, genesis, scheme, _ -> {});
-          Auditor auditor = Auditor.createInto(storage.getLedger(), scheme, onExecuted)) {
-        auditor.addDirectory(archiveDirectory);
+          ArchiveTier tier =
+              keepsArchived
+                  ? ArchiveTier.open(
+                      storage,
+                      scheme,
+                      new ArchiveConfig(source.url().toString(), 0, Long.MAX_VALUE))
+                  : null;
+          Auditor auditor =
+              Auditor.createInto(
+                  storage.getLedger(),
+                  scheme,
+                  tier == null ? onExecuted : onExecuted.andThen(createAdopter(tier)))) {
+        auditor.addSegments(source);
         report = auditor.awaitChecks();
+        if (tier != null) {
+          tier.adoptSegments();
+        }
         storage.sync();
       }
       // The segments move first: without its index the ledger is complete, and a start rebuilds
@@ -58,5 +94,26 @@ public final class LedgerRestorer {
     } finally {
       LedgerStorage.deleteDirectory(staging);
     }
+  }
+
+  /**
+   * Deletes local segments after about each segment's worth of blocks, so that the restore needs
+   * little disk space.
+   */
+  private static BiConsumer<ExecutedBlock, ArchivedBlock> createAdopter(ArchiveTier tier)
+      throws IOException {
+    tier.adoptSegments();
+    AtomicLong byteCount = new AtomicLong();
+    return (executed, _) -> {
+      if (byteCount.addAndGet(BLOCK_OVERHEAD_BYTES + executed.block().getBodyByteCount())
+          > LedgerStorage.MAX_SEGMENT_BYTES) {
+        byteCount.set(0);
+        try {
+          tier.adoptSegments();
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+    };
   }
 }

@@ -12,10 +12,7 @@ import coop.cirrane.node.storage.segment.SegmentContents;
 import coop.cirrane.node.storage.segment.SegmentFile;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Map;
-import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +22,10 @@ import org.jspecify.annotations.Nullable;
  * that it also reads a running node. Damage throws {@link VerificationException}.
  */
 final class SegmentReader implements Closeable {
-  private final NavigableMap<Long, Path> files;
+  private final SegmentListing listing;
+  private final NavigableSet<Long> files;
   private @Nullable SegmentFile file;
-  private Path path;
+  private String path;
   private final int[] offsets = new int[SegmentFile.MAX_RECORD_COUNT];
   private int count;
   private long offset;
@@ -44,7 +42,7 @@ final class SegmentReader implements Closeable {
   private final boolean isDataDirectory;
 
   /** Accepts a data directory, a backup or a directory of segment files. */
-  SegmentReader(Path directory, long fromHeight) throws IOException {
+  SegmentReader(SegmentSource directory, long fromHeight) throws IOException {
     this(
         directory,
         fromHeight,
@@ -54,22 +52,21 @@ final class SegmentReader implements Closeable {
   }
 
   /** {@code truncationRemedy} ends the error for a backup whose last file is truncated. */
-  SegmentReader(Path directory, long fromHeight, String truncationRemedy) throws IOException {
+  SegmentReader(SegmentSource directory, long fromHeight, String truncationRemedy)
+      throws IOException {
     this.truncationRemedy = truncationRemedy;
-    NavigableMap<Long, Path> segments = listSegments(directory);
+    listing = listSegments(directory);
     this.fromHeight = fromHeight;
-    isDataDirectory = Files.isDirectory(directory.resolve(LedgerStorage.SEGMENTS_DIRECTORY));
-    path = directory;
-    nextHeight = Objects.requireNonNullElse(segments.floorKey(fromHeight), fromHeight);
-    files = segments.tailMap(nextHeight, true);
+    isDataDirectory = directory.findNodeSegments().isPresent();
+    path = directory.toString();
+    nextHeight = Objects.requireNonNullElse(listing.firstHeights.floor(fromHeight), fromHeight);
+    files = listing.firstHeights.tailSet(nextHeight, true);
   }
 
-  private static NavigableMap<Long, Path> listSegments(Path directory) throws IOException {
-    Path nested = directory.resolve(LedgerStorage.SEGMENTS_DIRECTORY);
-    boolean isNested = Files.isDirectory(nested);
-    NavigableMap<Long, Path> segments = SegmentFile.listFiles(isNested ? nested : directory);
+  private static SegmentListing listSegments(SegmentSource directory) throws IOException {
+    SegmentListing segments = new SegmentListing(directory);
     checkArgument(
-        isNested || !segments.isEmpty(),
+        directory.findNodeSegments().isPresent() || !segments.firstHeights.isEmpty(),
         "%s is neither a data directory nor a directory of segment files",
         directory);
     return segments;
@@ -78,7 +75,8 @@ final class SegmentReader implements Closeable {
   /**
    * Checks that {@code directory} holds the intact chain that ends in the block {@code lastHash}.
    */
-  static void verifyPrefix(Path directory, Digest ledgerId, long lastHeight, Digest lastHash)
+  static void verifyPrefix(
+      SegmentSource directory, Digest ledgerId, long lastHeight, Digest lastHash)
       throws IOException {
     Digest hash = ledgerId;
     try (SegmentReader reader = new SegmentReader(directory, 1)) {
@@ -103,14 +101,17 @@ final class SegmentReader implements Closeable {
   }
 
   /** Returns the highest intact block of {@code directory} up to {@code maxHeight}. */
-  static Optional<ArchivedBlock> findLastBlock(Path directory, long maxHeight) throws IOException {
-    for (var entry : listSegments(directory).headMap(maxHeight, true).descendingMap().entrySet()) {
-      try (SegmentContents contents = SegmentContents.readWholeFile(entry.getValue())) {
-        if (contents.getCount() > 0) {
-          return Optional.ofNullable(
-                  contents.readRecord(
-                      Math.min(maxHeight, entry.getKey() + contents.getCount() - 1)))
-              .map(payload -> ByteReader.decode(payload, ArchivedBlock::read));
+  static Optional<ArchivedBlock> findLastBlock(SegmentSource directory, long maxHeight)
+      throws IOException {
+    try (SegmentListing segments = listSegments(directory)) {
+      for (long firstHeight : segments.firstHeights.headSet(maxHeight, true).descendingSet()) {
+        try (SegmentContents contents =
+            SegmentContents.readWholeFile(segments.fetchFile(firstHeight), firstHeight)) {
+          if (contents.getCount() > 0) {
+            return Optional.ofNullable(
+                    contents.readRecord(Math.min(maxHeight, firstHeight + contents.getCount() - 1)))
+                .map(payload -> ByteReader.decode(payload, ArchivedBlock::read));
+          }
         }
       }
     }
@@ -139,12 +140,13 @@ final class SegmentReader implements Closeable {
   }
 
   private long findLastHeadHeight() throws IOException {
-    for (var entry : files.descendingMap().entrySet()) {
-      try (SegmentContents contents = SegmentContents.readWholeFile(entry.getValue())) {
+    for (long firstHeight : files.descendingSet()) {
+      try (SegmentContents contents =
+          SegmentContents.readWholeFile(listing.fetchFile(firstHeight), firstHeight)) {
         for (int index = contents.getCount() - 1; index >= 0; index--) {
-          byte[] payload = contents.readRecord(entry.getKey() + index);
+          byte[] payload = contents.readRecord(firstHeight + index);
           if (payload != null && ArchivedBlock.hasHead(payload)) {
-            return entry.getKey() + index;
+            return firstHeight + index;
           }
         }
       }
@@ -157,8 +159,8 @@ final class SegmentReader implements Closeable {
     while (file != null || openNextFile()) {
       SegmentFile current = requireNonNull(file);
       // A repair that splits a file writes the second part first, and can fail before the first.
-      if (files.containsKey(nextHeight) && current.readSealedCount() > count) {
-        close();
+      if (files.contains(nextHeight) && current.readSealedCount() > count) {
+        closeFile();
         continue;
       }
       long length = current.getLength();
@@ -173,7 +175,7 @@ final class SegmentReader implements Closeable {
       }
       boolean isSealed = current.hasFooter(offset, offsets, count);
       // A backfill appends to the file before the missing blocks.
-      boolean mayBeOpen = files.isEmpty() || (isDataDirectory && files.firstKey() > nextHeight);
+      boolean mayBeOpen = files.isEmpty() || (isDataDirectory && files.first() > nextHeight);
       boolean isIntact =
           isSealed || (mayBeOpen && current.hasIncompleteFrame(offset, nextHeight, length));
       check(isIntact, "%s is damaged at offset %s, after block %s", path, offset, nextHeight - 1);
@@ -183,7 +185,7 @@ final class SegmentReader implements Closeable {
           path,
           nextHeight - 1,
           truncationRemedy);
-      close();
+      closeFile();
     }
     return null;
   }
@@ -192,15 +194,15 @@ final class SegmentReader implements Closeable {
     if (files.isEmpty()) {
       return false;
     }
-    Map.Entry<Long, Path> entry = files.pollFirstEntry();
+    long firstHeight = files.removeFirst();
     check(
-        entry.getKey() == nextHeight,
+        firstHeight == nextHeight,
         "blocks %s to %s are missing before %s; a file is lost or truncated, or the node has pruned them or is backfilling",
         nextHeight,
-        entry.getKey() - 1,
-        entry.getValue());
-    path = entry.getValue();
-    file = new SegmentFile(path, nextHeight);
+        firstHeight - 1,
+        listing.describeFile(firstHeight));
+    path = listing.describeFile(firstHeight);
+    file = new SegmentFile(listing.fetchFile(firstHeight), nextHeight);
     count = 0;
     offset = 0;
     return true;
@@ -208,6 +210,12 @@ final class SegmentReader implements Closeable {
 
   @Override
   public void close() throws IOException {
+    try (listing) {
+      closeFile();
+    }
+  }
+
+  private void closeFile() throws IOException {
     if (file != null) {
       file.close();
       file = null;

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param guestTlsKeyHashes keys outside the snapshot that may fetch the chain from this node
  * @param retentionDays how long blocks are kept; null to keep all
  * @param trustedHeadFile a head before whose epoch the node does not run; null to trust the genesis
+ * @param archive null to keep all segments on the local disk
  */
 public record NodeConfig(
     String nodeId,
@@ -39,7 +40,8 @@ public record NodeConfig(
     // Releases up to 0.2.0 had this setting.
     @JsonIgnoreProperties("vote_routing") ReplicaConfig replica,
     @Nullable Integer retentionDays,
-    @Nullable Path trustedHeadFile) {
+    @Nullable Path trustedHeadFile,
+    @Nullable ArchiveConfig archive) {
   public static final String FILE_NAME = "node.json";
   public static final String TLS_KEY_FILE_NAME = "tls.key";
   public static final String SIGNING_KEY_FILE_NAME = "signing.key";
@@ -76,6 +78,8 @@ public record NodeConfig(
         retentionDays == null || retentionDays >= 1,
         "retention_days must be >= 1 or absent, got %s",
         retentionDays);
+    checkArgument(
+        retentionDays == null || archive == null, "retention_days and archive exclude each other");
     bootstrapPeers = List.copyOf(bootstrapPeers);
     guestTlsKeyHashes = List.copyOf(guestTlsKeyHashes);
   }
@@ -99,6 +103,7 @@ public record NodeConfig(
         ApiConfig.createDefault(apiListenAddress),
         PolicyConfig.NONE,
         ReplicaConfig.DEFAULT,
+        null,
         null,
         null);
   }
@@ -137,7 +142,8 @@ public record NodeConfig(
         policy,
         replica,
         retentionDays,
-        trustedHeadFile);
+        trustedHeadFile,
+        archive);
   }
 
   public NodeConfig withSigner(RemoteSignerConfig newSigner) {
@@ -155,7 +161,8 @@ public record NodeConfig(
         policy,
         replica,
         retentionDays,
-        trustedHeadFile);
+        trustedHeadFile,
+        archive);
   }
 
   public NodeConfig withBootstrapPeers(List<String> addresses) {
@@ -173,7 +180,8 @@ public record NodeConfig(
         policy,
         replica,
         retentionDays,
-        trustedHeadFile);
+        trustedHeadFile,
+        archive);
   }
 
   public NodeConfig withPolicy(PolicyConfig newPolicy) {
@@ -191,6 +199,7 @@ public record NodeConfig(
         newPolicy,
         replica,
         retentionDays,
-        trustedHeadFile);
+        trustedHeadFile,
+        archive);
   }
 }

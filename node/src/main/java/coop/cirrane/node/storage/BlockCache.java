@@ -5,9 +5,12 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterables;
+import coop.cirrane.core.api.ArchiveStatus;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.ledger.archive.ArchivedBlock;
+import coop.cirrane.ledger.archive.DamagedBlockException;
+import coop.cirrane.node.storage.segment.ArchivedSegments;
 import coop.cirrane.node.storage.segment.SegmentLog;
 import java.io.IOException;
 import java.time.Duration;
@@ -43,6 +46,7 @@ final class BlockCache {
   private static final int MAX_DAMAGED_HEIGHT_COUNT = 1_024;
 
   private final SegmentLog log;
+  private final ArchivedSegments archivedSegments;
   private final NavigableMap<Long, ArchivedBlock> recentBlocks = new ConcurrentSkipListMap<>();
   private final Cache<Long, ArchivedBlock> loadedBlocks =
       CacheBuilder.newBuilder()
@@ -54,8 +58,23 @@ final class BlockCache {
   private final Set<Long> damagedHeights = ConcurrentHashMap.newKeySet();
   private int recentByteCount;
 
-  BlockCache(SegmentLog log) {
+  BlockCache(SegmentLog log) throws IOException {
     this.log = log;
+    archivedSegments = new ArchivedSegments(log.getDirectory());
+  }
+
+  ArchivedSegments getArchived() {
+    return archivedSegments;
+  }
+
+  /** Returns the error for a block that the manifest lists, and that a read has not returned. */
+  DamagedBlockException createReadError(long height) {
+    return archivedSegments.findFirstHeight(height).isEmpty()
+        ? new DamagedBlockException(height)
+        : new DamagedBlockException(
+            height,
+            "is in the archive tier, which has not delivered it: "
+                + archivedSegments.findStatus().map(ArchiveStatus::fault).orElse("ask again"));
   }
 
   /** Estimates the heap size of a decoded block, capped so that each cache holds a few blocks. */
@@ -130,7 +149,10 @@ final class BlockCache {
         .map(record -> ByteReader.decode(record, ArchivedBlock::read));
   }
 
-  /** Returns the stored bytes, or null after it has reported them as damaged. */
+  /**
+   * Returns the stored bytes, or null if they are damaged, which it reports, or their archive is
+   * unavailable.
+   */
   byte @Nullable [] readRecord(long height) {
     String cause = "its record is missing or fails the checksum";
     try {
@@ -141,10 +163,21 @@ final class BlockCache {
     } catch (IOException e) {
       cause = e.toString();
     }
+    try {
+      byte[] record = archivedSegments.readRecord(height);
+      if (record == null) {
+        reportDamage(height, cause);
+      }
+      return record;
+    } catch (ArchivedSegments.UnavailableException _) {
+      return null;
+    }
+  }
+
+  void reportDamage(long height, String cause) {
     if (damagedHeights.size() < MAX_DAMAGED_HEIGHT_COUNT && damagedHeights.add(height)) {
       LOG.warn("Cannot read block {}: {}", height, cause);
     }
-    return null;
   }
 
   /**

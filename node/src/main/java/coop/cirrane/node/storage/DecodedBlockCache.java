@@ -12,7 +12,6 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.ChainSource;
 import coop.cirrane.core.receipt.RecordedBlock;
 import coop.cirrane.ledger.archive.ArchivedBlock;
-import coop.cirrane.ledger.archive.DamagedBlockException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -94,7 +93,7 @@ final class DecodedBlockCache {
         .or(
             () ->
                 Optional.ofNullable(blocks.readRecord(height)).map(ArchivedBlock::readEncodedBody))
-        .orElseThrow(() -> new DamagedBlockException(height));
+        .orElseThrow(() -> store.getBlocks().createReadError(height));
   }
 
   /** Throws like {@link #readEncodedBody}. */

@@ -3,6 +3,7 @@ package coop.cirrane.node.storage;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Strings;
+import coop.cirrane.core.api.ArchiveStatus;
 import coop.cirrane.core.api.EntryBallots;
 import coop.cirrane.core.api.KeyHistory;
 import coop.cirrane.core.ballot.BallotProof;
@@ -108,6 +109,11 @@ final class DiskLedgerArchive implements LedgerArchive {
   @Override
   public long getFirstHeldIndex() {
     return store.getManifest().getLastMissing().ledgerSize();
+  }
+
+  @Override
+  public Optional<ArchiveStatus> findTierStatus() {
+    return store.getBlocks().getArchived().findStatus();
   }
 
   @Override

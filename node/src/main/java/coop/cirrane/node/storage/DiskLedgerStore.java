@@ -16,7 +16,6 @@ import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.PageHistory;
 import coop.cirrane.ledger.archive.ArchivedBlock;
-import coop.cirrane.ledger.archive.DamagedBlockException;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.ProposalBytes;
 import coop.cirrane.ledger.engine.BlockOutcome;
@@ -347,7 +346,7 @@ public final class DiskLedgerStore implements LedgerStore {
   public Optional<Block> findHistoryBlock(long height) {
     Optional<ArchivedBlock> archived = findArchivedBlock(height);
     if (archived.isEmpty() && manifest.holdsBlock(height)) {
-      throw new DamagedBlockException(height);
+      throw blocks.createReadError(height);
     }
     return archived.map(ArchivedBlock::block);
   }

@@ -11,7 +11,6 @@ import coop.cirrane.core.merkle.MerkleNodeSource;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.AddedBallots;
 import coop.cirrane.ledger.archive.ArchivedBlock;
-import coop.cirrane.ledger.archive.DamagedBlockException;
 import coop.cirrane.ledger.archive.EntryDetails;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.table.MerkleNode;
@@ -38,7 +37,7 @@ final class EntryReader implements MerkleNodeSource {
         .orElseThrow(
             () ->
                 store.getManifest().holdsBlock(height)
-                    ? new DamagedBlockException(height)
+                    ? store.getBlocks().createReadError(height)
                     : createMissingBlockError(height));
   }
 

@@ -335,7 +335,8 @@ public final class LedgerStorage implements Closeable {
   public void close() throws IOException {
     flushThread.close();
     try (log;
-        rocksDatabase) {
+        rocksDatabase;
+        var _ = store.getBlocks().getArchived()) {
       damagedHeightsFile.saveHeights();
       if (database.isUsable()) {
         database.flush(true);

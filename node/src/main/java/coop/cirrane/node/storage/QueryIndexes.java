@@ -6,6 +6,7 @@ import coop.cirrane.core.api.DecisionCounts;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.table.StateChange;
+import coop.cirrane.node.objectstore.ArchiveWaits;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executors;
@@ -35,11 +36,12 @@ public final class QueryIndexes implements AutoCloseable {
   private final ScheduledExecutorService threads =
       Executors.newScheduledThreadPool(
           2,
-          Thread.ofPlatform()
-              .name("mirror-index-", 0)
-              .priority(Thread.MIN_PRIORITY + 1)
-              .daemon()
-              .factory());
+          ArchiveWaits.allowWaits(
+              Thread.ofPlatform()
+                  .name("mirror-index-", 0)
+                  .priority(Thread.MIN_PRIORITY + 1)
+                  .daemon()
+                  .factory()));
 
   private final RateLimiter errorRate = RateLimiter.create(1.0 / 60);
   private long recountTimeMs;

@@ -48,7 +48,7 @@ final class Scrubber {
    */
   long reportLostFiles() {
     Manifest manifest = store.getManifest();
-    NavigableSet<Long> endHeights = log.listFirstHeights();
+    NavigableSet<Long> endHeights = listFirstHeights();
     endHeights.add(manifest.getContiguous().height() + 1);
     endHeights.add(manifest.tip().height() + 1);
     Set<Long> truncatedHeights = log.listTruncatedHeights();
@@ -57,12 +57,19 @@ final class Scrubber {
     for (long endHeight : endHeights) {
       long height = endHeight - 1;
       if (manifest.holdsBlock(height)
+          && store.getBlocks().getArchived().findFirstHeight(height).isEmpty()
           && (truncatedHeights.contains(height) || !hasFrameOffset(height))
           && store.getBlocks().readRecord(height) == null) {
         lastLostHeight = height;
       }
     }
     return lastLostHeight;
+  }
+
+  private NavigableSet<Long> listFirstHeights() {
+    NavigableSet<Long> firstHeights = log.listFirstHeights();
+    firstHeights.addAll(store.getBlocks().getArchived().listFirstHeights());
+    return firstHeights;
   }
 
   private boolean hasFrameOffset(long height) {
@@ -96,7 +103,7 @@ final class Scrubber {
             ? manifest.getLastMissing().height()
             : manifest.pruned().height();
     return Math.max(
-        missingHeight + 1, Objects.requireNonNullElse(log.listFirstHeights().floor(height), 0L));
+        missingHeight + 1, Objects.requireNonNullElse(listFirstHeights().floor(height), 0L));
   }
 
   private long getEndHeight(long height, Manifest manifest) {
@@ -106,7 +113,7 @@ final class Scrubber {
             : manifest.getContiguous().height();
     return Math.min(
         lastHeight + 1,
-        Objects.requireNonNullElse(log.listFirstHeights().higher(height), Long.MAX_VALUE));
+        Objects.requireNonNullElse(listFirstHeights().higher(height), Long.MAX_VALUE));
   }
 
   /**
@@ -125,6 +132,11 @@ final class Scrubber {
           height <= manifest.pruned().height()
               ? manifest.pruned().height() + 1
               : manifest.getLastMissing().height() + 1);
+    }
+    // The archive tier checks its own segments.
+    long localHeight = store.getBlocks().getArchived().skipIntactSegments(height);
+    if (localHeight > height) {
+      return scrubSegment(localHeight);
     }
     long firstHeight = getFirstHeight(height, manifest);
     long endHeight = getEndHeight(height, manifest);

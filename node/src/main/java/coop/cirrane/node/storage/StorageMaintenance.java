@@ -5,6 +5,7 @@ import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.archive.LedgerArchive;
+import coop.cirrane.node.objectstore.ArchiveWaits;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -55,11 +56,12 @@ public final class StorageMaintenance implements AutoCloseable {
   @SuppressWarnings("ThreadPriorityCheck") // A scrub reads for seconds, and the replica goes first.
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform()
-              .name("storage-maintenance")
-              .priority(Thread.MIN_PRIORITY + 1)
-              .daemon()
-              .factory());
+          ArchiveWaits.allowWaits(
+              Thread.ofPlatform()
+                  .name("storage-maintenance")
+                  .priority(Thread.MIN_PRIORITY + 1)
+                  .daemon()
+                  .factory()));
 
   private volatile long lastLostHeight;
   private volatile long confirmedHeight;

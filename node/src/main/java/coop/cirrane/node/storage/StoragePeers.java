@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.codec.Encodable;
+import coop.cirrane.node.objectstore.ArchiveWaits;
 import coop.cirrane.node.rpc.PendingRequests;
 import coop.cirrane.node.rpc.RequestQueue;
 import java.time.Duration;
@@ -37,7 +38,7 @@ final class StoragePeers implements AutoCloseable {
   private final RateLimiter responseLimiter = RateLimiter.create(MAX_RESPONSES_PER_SECOND);
   private final ExecutorService serverThread =
       Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().name("storage-server").daemon().factory());
+          ArchiveWaits.allowWaits(Thread.ofPlatform().name("storage-server").daemon().factory()));
   private final RequestQueue requestQueue = new RequestQueue(serverThread);
 
   StoragePeers(BiConsumer<String, Encodable> send, HistoryServer server) {

@@ -10,6 +10,7 @@ import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.checkpoint.CheckpointExport;
 import coop.cirrane.ledger.checkpoint.RowRequest;
+import coop.cirrane.node.objectstore.ArchiveWaits;
 import coop.cirrane.node.rpc.RequestQueue;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -56,7 +57,7 @@ final class SyncServer implements AutoCloseable {
   private final NavigableMap<Long, OpenExport> exportsByHeight = new TreeMap<>();
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("sync-server").daemon().factory());
+          ArchiveWaits.allowWaits(Thread.ofPlatform().name("sync-server").daemon().factory()));
 
   private final RequestQueue requests = new RequestQueue(thread);
 

@@ -23,7 +23,11 @@ public final class SegmentContents implements Closeable {
 
   /** Like the constructor, but a read error, which can be transient, is not taken for damage. */
   public static SegmentContents readWholeFile(Path path) throws IOException {
-    SegmentContents contents = new SegmentContents(path, SegmentFile.parseFirstHeight(path));
+    return readWholeFile(path, SegmentFile.parseFirstHeight(path));
+  }
+
+  public static SegmentContents readWholeFile(Path path, long firstHeight) throws IOException {
+    SegmentContents contents = new SegmentContents(path, firstHeight);
     if (contents.hasReadFailure) {
       contents.close();
       throw new IOException("cannot read all of " + path + "; check the disk, and try again");

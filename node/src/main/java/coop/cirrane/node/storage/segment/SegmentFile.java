@@ -10,10 +10,14 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Locale;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +51,14 @@ public final class SegmentFile implements Closeable {
 
   public static String formatName(long firstHeight) {
     return String.format(Locale.ROOT, "%016d.seg", firstHeight);
+  }
+
+  /** Returns the first heights of the segments among {@code names}. */
+  public static NavigableSet<Long> parseNames(Collection<String> names) {
+    return names.stream()
+        .filter(NAME.asMatchPredicate())
+        .map(name -> parseFirstHeight(Path.of(name)))
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   static long parseFirstHeight(Path path) {

@@ -388,7 +388,7 @@ public final class SegmentLog implements Closeable {
     }
   }
 
-  private static void writeSealedFile(
+  public static void writeSealedFile(
       Path path, long firstHeight, long endHeight, RecordSource source) throws IOException {
     int[] offsets = new int[Math.toIntExact(endHeight - firstHeight)];
     try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(path))) {

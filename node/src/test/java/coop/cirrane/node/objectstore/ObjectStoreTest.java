@@ -1,0 +1,141 @@
+package coop.cirrane.node.objectstore;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.common.base.Throwables;
+import com.sun.net.httpserver.HttpServer;
+import coop.cirrane.node.config.SecretFiles;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ObjectStoreTest {
+  @TempDir private Path directory;
+
+  private static void writeBytes(ObjectStore store, String name, byte[] bytes, boolean mayReplace)
+      throws IOException {
+    store.writeObject(name, () -> new ByteArrayInputStream(bytes), bytes.length, mayReplace);
+  }
+
+  @ParameterizedTest(name = "isBucket={0}")
+  @ValueSource(booleans = {false, true})
+  void listsReadsAndReplacesObjects(boolean isBucket) throws Exception {
+    try (S3Server server = isBucket ? new S3Server(directory) : null;
+        ObjectStore store =
+            ArchiveUrl.parse(
+                    isBucket ? server.getUrl("a/b") : directory.resolve("a/b").toUri().toString())
+                .openStore()) {
+      assertEquals(Map.of(), store.listObjects());
+      assertThrows(NoSuchFileException.class, () -> store.readRange("first", 0, 1));
+      byte[] bytes = new byte[8 << 20];
+      new Random(1).nextBytes(bytes);
+      writeBytes(store, "first", new byte[] {1}, false);
+      writeBytes(store, "first", bytes, true);
+
+      assertEquals(Map.of("first", (long) bytes.length), store.listObjects());
+      assertArrayEquals(
+          Arrays.copyOfRange(bytes, bytes.length - 5, bytes.length),
+          store.readRange("first", bytes.length - 5, 100));
+      Path copy = directory.resolve("copy");
+      store.copyObject("first", copy, bytes.length, _ -> {});
+      assertArrayEquals(bytes, Files.readAllBytes(copy));
+      assertThrows(IOException.class, () -> store.copyObject("first", copy, 1 << 20, _ -> {}));
+      if (!isBucket) {
+        assertThrows(
+            FileAlreadyExistsException.class, () -> writeBytes(store, "first", bytes, false));
+      }
+    }
+  }
+
+  @Test
+  void quotesNoCredentialThatAServerRepeats() throws IOException {
+    HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          String header = exchange.getRequestHeaders().getFirst("Authorization");
+          byte[] body =
+              "<Error><Code>KEYID</Code><Message>%s</Message></Error>"
+                  .formatted(header)
+                  .getBytes(StandardCharsets.UTF_8);
+          try (exchange) {
+            exchange.sendResponseHeaders(403, body.length);
+            exchange.getResponseBody().write(body);
+          }
+        });
+    server.start();
+    Path file = directory.resolve("credentials");
+    SecretFiles.write(file, "AWS_ACCESS_KEY_ID=KEYID\nAWS_SECRET_ACCESS_KEY=SECRET\n");
+    try (ObjectStore store =
+        ArchiveUrl.parse(
+                "s3://ledger?endpoint=http://127.0.0.1:"
+                    + server.getAddress().getPort()
+                    + "&credentials_file="
+                    + file)
+            .openStore()) {
+      String trace =
+          Throwables.getStackTraceAsString(assertThrows(IOException.class, store::listObjects));
+      assertTrue(
+          trace.contains("HTTP status 403")
+              && !trace.contains("KEYID")
+              && !trace.contains("SECRET"),
+          trace);
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "s3://id:SECRET@ledger?endpoint=http://127.0.0.1, no user name",
+    "s3://ledger?endpoint=http://id:SECRET%40127.0.0.1, needs endpoint",
+    "s3://ledger?endpoint=http://127.0.0.1&secret=SECRET, only the parameters",
+    "s3://ledger/SECRET, needs endpoint",
+    "s3://ledger/../SECRET?endpoint=http://127.0.0.1, prefix",
+    "s3://ledger/SECRET x, invalid at index",
+    "s3://ledger?endpoint=http://127.0.0.1&credentials_file=SECRET, absolute path",
+    "file://SECRET/archive, file:///PATH",
+    "SECRET, absolute path"
+  })
+  void refusesAUrlWithoutQuotingIt(String text, String expectedText) {
+    String message =
+        assertThrows(IllegalArgumentException.class, () -> ArchiveUrl.parse(text)).getMessage();
+    assertTrue(message.contains(expectedText) && !message.contains("SECRET"), message);
+  }
+
+  @Test
+  void printsEachUrlThatItAcceptsInAFormThatParsesAlike() {
+    String text =
+        "s3://ledger/a/b?endpoint=https://127.0.0.1:9000&region=eu-1&credentials_file=/etc/a%20b+c";
+    assertEquals(
+        Path.of("/etc/a b+c"), ((ArchiveUrl.Bucket) ArchiveUrl.parse(text)).credentialsFile());
+    Random random = new Random(1);
+    for (int count = 0; count < 5_000; count++) {
+      StringBuilder mutated = new StringBuilder(text);
+      mutated.setCharAt(random.nextInt(text.length()), (char) (' ' + random.nextInt(95)));
+      ArchiveUrl url;
+      try {
+        url = ArchiveUrl.parse(mutated.toString());
+      } catch (IllegalArgumentException _) {
+        continue;
+      }
+      assertEquals(url, ArchiveUrl.parse(url.toString()));
+    }
+  }
+}
