@@ -51,7 +51,6 @@ final class ByzantineProcesses implements AutoCloseable {
           command,
           "-Xmx1g",
           "-XX:+UseSerialGC",
-          "-XX:TieredStopAtLevel=1",
           "-Djdk.net.hosts.file=" + run.network.getConfigDirectory(nodeId).resolve("hosts"),
           "-cp",
           System.getProperty("java.class.path"),
@@ -83,6 +82,15 @@ final class ByzantineProcesses implements AutoCloseable {
   boolean areAllIgnored() {
     return earlierIgnoreCounts.entrySet().stream()
         .allMatch(earlier -> countIgnoreLines(earlier.getKey()) > earlier.getValue());
+  }
+
+  /** Counts the faulty nodes' windows that an honest node has seen nullified. */
+  long countNullifiedWindows() {
+    return processes.keySet().stream()
+        .mapToLong(
+            faultyId ->
+                countLines(run.nodeIds.getFirst(), "of leader " + faultyId + " is nullified"))
+        .sum();
   }
 
   private long countActivityLines(String faultyId) {

@@ -85,6 +85,7 @@ final class ByzantineScenarios {
       run.awaitCommits();
       run.waitUntil("each faulty node is ready or ignored with " + attack, processes::areAllActive);
       long firstWindow = Views.getWindow(probeHonestNode(run).view());
+      long earlierNullifiedCount = processes.countNullifiedWindows();
       Set<Long> faultyWindows = new HashSet<>();
       run.waitUntil(
           "faulty nodes have led "
@@ -99,7 +100,10 @@ final class ByzantineScenarios {
             if (window > firstWindow && faultyIds.contains(status.leaderId())) {
               faultyWindows.add(window);
             }
-            return faultyWindows.stream().filter(led -> led < window).count()
+            // A window that is nullified at once can fall between two probes.
+            return processes.countNullifiedWindows() - earlierNullifiedCount
+                    >= MIN_FAULTY_WINDOW_COUNT
+                || faultyWindows.stream().filter(led -> led < window).count()
                     >= MIN_FAULTY_WINDOW_COUNT
                 || (window - firstWindow > IGNORED_WINDOW_COUNT && processes.areAllIgnored());
           });
