@@ -1,5 +1,7 @@
 package coop.cirrane.testbed.replay;
 
+import java.time.Instant;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -155,6 +157,7 @@ public final class ReplayBenchmark {
       node.startMeasurement();
     }
     statistics.reset();
+    System.err.println("the measurement starts at " + Instant.now());
     if (options.changesEpoch) {
       NodeInfo lightest = network.getNode(network.getNodeCount() - 1);
       cluster.addProposals(
