@@ -8,30 +8,34 @@ import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.ledger.state.BatchContents;
 import coop.cirrane.ledger.state.StateContext;
 import coop.cirrane.ledger.table.EngineKeys;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The pages of the finalized state: all hot ones, and the most recently used of the others. */
+/**
+ * The pages of the finalized state: all hot ones, and the most recently used of the others. Their
+ * tallies have a separate limit, since most uses of a cold page need none.
+ */
 final class PageCache {
+  /** Covers a page's header and status. Each position adds a deadline. */
+  private static final int BYTES_PER_PAGE = 2 << 10;
+
   final CellPool cellPool;
   private final StateContext context;
   private final NavigableMap<Long, Page> pagesByLastNumber = new TreeMap<>();
 
-  /** The load of each page that is not hot, in the order of use. */
-  private final SequencedMap<Long, Integer> coldLoads = new LinkedHashMap<>(16, 0.75f, true);
-
-  private long coldLoadSum;
+  private final LruBudget coldPages;
+  private final LruBudget coldTallies;
   private int nodeCount;
   private @Nullable BlockHeader tipHeader;
 
   PageCache(StateContext context, @Nullable BlockHeader tipHeader, int nodeCount) {
     this.context = context;
     cellPool = new CellPool(context.limits.tallyByteCount() / 2);
+    coldPages = new LruBudget(context.limits.tallyByteCount() / 4, this::removePage);
+    coldTallies = new LruBudget(context.limits.tallyByteCount(), this::dropTally);
     setTip(tipHeader, nodeCount);
   }
 
@@ -44,7 +48,7 @@ final class PageCache {
   @Nullable Page findPage(long number) {
     Page page = findContaining(pagesByLastNumber, number);
     if (page != null) {
-      var _ = coldLoads.get(page.layout.lastNumber());
+      coldPages.markUsed(page.layout.lastNumber());
     }
     return page;
   }
@@ -80,31 +84,43 @@ final class PageCache {
 
   void putPage(Page page, boolean isHot) {
     long lastNumber = page.layout.lastNumber();
-    releaseLoad(lastNumber);
+    releaseBudgets(lastNumber);
     Page previous = pagesByLastNumber.put(lastNumber, page);
     if (page.hasCopiedTally && previous != null && previous.tally != null) {
       previous.tally.replaceWith(requireNonNull(page.tally), cellPool);
     }
     if (!isHot) {
-      int load = page.layout.getLoad(nodeCount);
-      while (!coldLoads.isEmpty() && coldLoadSum + load > context.limits.tallyByteCount()) {
-        removePage(coldLoads.firstEntry().getKey());
+      coldPages.addItem(lastNumber, BYTES_PER_PAGE + Long.BYTES * page.layout.size());
+      if (page.status.open().isEmpty()) {
+        page.tally = null; // Only a node that is many seconds late still votes on it.
+      } else if (page.tally != null) {
+        onTallyUsed(page);
       }
-      coldLoads.put(lastNumber, load);
-      coldLoadSum += load;
     }
   }
 
+  /** Charges the tally of {@code page}, if that is a cold page of this cache. */
+  void onTallyUsed(Page page) {
+    long lastNumber = page.layout.lastNumber();
+    if (page.equals(pagesByLastNumber.get(lastNumber)) && coldPages.markUsed(lastNumber)) {
+      coldTallies.addItem(lastNumber, page.layout.getLoad(nodeCount));
+    }
+  }
+
+  private void dropTally(long lastNumber) {
+    requireNonNull(pagesByLastNumber.get(lastNumber)).tally = null;
+  }
+
   void removePage(long lastNumber) {
-    releaseLoad(lastNumber);
+    releaseBudgets(lastNumber);
     Page page = pagesByLastNumber.remove(lastNumber);
     if (page != null) {
       context.batchCache.removeBatch(page.contents);
     }
   }
 
-  private void releaseLoad(long lastNumber) {
-    Integer load = coldLoads.remove(lastNumber);
-    coldLoadSum -= load == null ? 0 : load;
+  private void releaseBudgets(long lastNumber) {
+    coldPages.removeItem(lastNumber);
+    coldTallies.removeItem(lastNumber);
   }
 }

@@ -292,6 +292,9 @@ public final class PageEditor implements PageView {
   private PageTally getTally() {
     if (tally == null || tally.isReplaced()) {
       tally = base.getTally(table.context.table, table.epoch.snapshot());
+      if (!isHot) {
+        table.cache.onTallyUsed(base);
+      }
       if (isStale()) {
         KeyChanges.listLater(table.overlay, status.epoch()).forEach(this::retireBallots);
       }
@@ -308,7 +311,7 @@ public final class PageEditor implements PageView {
 
   private PageTally getOwnedTally() {
     if (!ownsTally) {
-      tally = getTally().copy(hasOpenProposals(), table.cellPool);
+      tally = getTally().copy(hasOpenProposals(), table.cache.cellPool);
       ownsTally = true;
     }
     return requireNonNull(tally);

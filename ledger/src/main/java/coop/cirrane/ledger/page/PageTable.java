@@ -30,8 +30,7 @@ public final class PageTable {
   final Epoch epoch;
 
   final HotPages hotPages;
-  final CellPool cellPool;
-  private final PageCache cache;
+  final PageCache cache;
   private final OpenUsage usage;
 
   /** No page ends below this number. It spares a scan the deleted rows of removed pages. */
@@ -57,7 +56,6 @@ public final class PageTable {
     this.epoch = epoch;
     this.hotPages = hotPages;
     this.cache = cache;
-    cellPool = cache.cellPool;
     this.usage = usage;
   }
 

@@ -1,16 +1,23 @@
 package coop.cirrane.ledger.engine;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.management.ThreadMXBean;
 import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.range.RangeRecord;
+import coop.cirrane.ledger.InMemoryLedgerStore;
+import coop.cirrane.ledger.MemoryLimits;
+import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.page.PageView;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -68,6 +75,31 @@ class PageVersionsTest {
             page.getWeight(1, Choice.YES),
             page.getWeight(1, Choice.NO)));
     assertEquals(Choice.BLANK, page.getRecordedChoice(3, 0));
+  }
+
+  @Test
+  void coldTalliesDoNotEvictTheTermsOfOpenPages() {
+    // The tallies of three pages fit, and twelve pages without them.
+    MemoryLimits limits = new MemoryLimits(4, 64 << 10, 0, 1 << 20, 128 << 10, 1_024, 1 << 18);
+    EngineChain chain =
+        new EngineChain(
+            TestNetwork.createModelled(IntStream.generate(() -> 1).limit(200).toArray())
+                .withRulesVersion(RulesVersion.FOURTH),
+            new InMemoryLedgerStore(limits));
+    chain.commitFences(0);
+    for (int count = 0; count < 6; count++) {
+      chain.vote(openPage(chain, 400), "y", 0);
+    }
+    chain.advanceTime(10_000);
+    IntStream.range(0, 130).forEach(_ -> chain.commitEmptyBlock());
+    long readByteCount = chain.store().getReadBlockByteCount();
+
+    assertEquals(OptionalLong.empty(), chain.getState().findOpenNumber(Digest.ZERO));
+    for (PageView page : chain.getState().listOpenPages(0, 6)) {
+      assertFalse(page.isHot());
+      assertEquals(Choice.YES, page.getRecordedChoice(0, 0));
+    }
+    assertEquals(readByteCount, chain.store().getReadBlockByteCount());
   }
 
   @Test

@@ -27,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -60,7 +61,7 @@ final class EmulatedVoters {
     DelayedPattern.Node webhook;
     int windowSize;
     int unrecordedCount;
-    long signedMs;
+    long nextSigningMs;
 
     /** By tick, pairs of a word index and a word. */
     final ImmutableLongArray.Builder[] answersByTick = new ImmutableLongArray.Builder[TICK_COUNT];
@@ -82,6 +83,7 @@ final class EmulatedVoters {
   private final BooleanSupplier isRealLeader;
   private final Map<Integer, VoterState> voters = new LinkedHashMap<>();
   private final NavigableMap<Long, Anchor> anchorsByFirstNumber = new TreeMap<>();
+  private final SplittableRandom random = new SplittableRandom(1);
   private long tick = System.currentTimeMillis() / TICK_MS;
 
   /** {@code onRecords} runs on {@code thread}, when the records reach the leader. */
@@ -123,6 +125,13 @@ final class EmulatedVoters {
             if (record.attestation() instanceof VoterAttestation.Single(int number, _)
                 && voters.containsKey(number)) {
               VoterState voter = voters.get(number);
+              // Without a spread, the light voters would all sign for the same blocks.
+              voter.nextSigningMs =
+                  Math.max(
+                      voter.nextSigningMs,
+                      voter.windowSize == 1
+                          ? System.currentTimeMillis() + random.nextInt(2 * NETWORK_DELAY_MS)
+                          : 0);
               voter.unrecordedCount = Math.max(0, voter.unrecordedCount - 1);
             }
           }
@@ -232,7 +241,7 @@ final class EmulatedVoters {
     for (VoterState voter : voters.values()) {
       if (!voter.dueWords.isEmpty()
           && voter.unrecordedCount < voter.windowSize
-          && nowMs - voter.signedMs >= MIN_RECORD_INTERVAL_MS) {
+          && nowMs >= voter.nextSigningMs) {
         RangeChoices.Builder builder = new RangeChoices.Builder();
         for (int count = 0; count < MAX_WORDS_PER_RECORD && !voter.dueWords.isEmpty(); count++) {
           Map.Entry<Long, Long> word = voter.dueWords.pollFirstEntry();
@@ -242,7 +251,7 @@ final class EmulatedVoters {
         Anchor anchor = anchorsByFirstNumber.floorEntry(choices.lastNumber()).getValue();
         records.add(new PendingRecord(signRecord(voter.index, anchor, choices), null));
         voter.unrecordedCount++;
-        voter.signedMs = nowMs;
+        voter.nextSigningMs = nowMs + MIN_RECORD_INTERVAL_MS;
       }
     }
     submitRecords(records);
