@@ -19,13 +19,17 @@ public record EntryBallots(String counted, String late) {
   private static final ImmutableList<Choice> CHOICES =
       ImmutableList.of(Choice.BLANK, Choice.YES, Choice.NO, Choice.ABSTAIN);
 
+  @SuppressWarnings(
+      "ShortCircuitBoolean") // A report checks 600 unpredictable choices per decision.
   public EntryBallots {
     checkArgument(counted.length() == late.length(), "counted and late must have the same length");
     for (int index = 0; index < counted.length(); index++) {
+      char first = counted.charAt(index);
+      char second = late.charAt(index);
+      char choice = first == '-' ? second : first;
       checkArgument(
-          CHARACTERS.indexOf(counted.charAt(index)) >= 0
-              && CHARACTERS.indexOf(late.charAt(index)) >= 0
-              && (counted.charAt(index) == '-' || late.charAt(index) == '-'),
+          (first == '-' | second == '-')
+              & (choice == '-' | choice == 'y' | choice == 'n' | choice == 'a'),
           "node %s must have at most one ballot, as y, n or a",
           index);
     }
@@ -33,18 +37,7 @@ public record EntryBallots(String counted, String late) {
 
   /** {@code recorded} holds the first ballot of each node, counted or not. */
   public static EntryBallots create(ChoiceVector counted, ChoiceVector recorded) {
-    StringBuilder countedText = new StringBuilder(counted.size());
-    StringBuilder lateText = new StringBuilder(counted.size());
-    for (int index = 0; index < counted.size(); index++) {
-      Choice choice = counted.get(index);
-      countedText.append(toCharacter(choice));
-      lateText.append(toCharacter(choice == Choice.BLANK ? recorded.get(index) : Choice.BLANK));
-    }
-    return new EntryBallots(countedText.toString(), lateText.toString());
-  }
-
-  private static char toCharacter(Choice choice) {
-    return CHARACTERS.charAt(CHOICES.indexOf(choice));
+    return new EntryBallots(counted.toString(), recorded.subtract(counted).toString());
   }
 
   /** Returns the counted or late ballot of a node. */

@@ -2,6 +2,7 @@ package coop.cirrane.core.ballot;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.primitives.Bytes;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
@@ -9,9 +10,11 @@ import coop.cirrane.core.codec.Encodable;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable sequence of choices. Choice i is the two bits at 2 * (i % 4) of byte i / 4. */
@@ -21,6 +24,13 @@ public final class ChoiceVector implements Encodable {
 
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** Four characters for each value of a packed byte. */
+  private static final byte[] TEXTS_BY_BYTE =
+      Bytes.toArray(
+          IntStream.range(0, 4 * 256)
+              .mapToObj(index -> (int) "-yna".charAt(index >> 2 >> (2 * (index & 3)) & 3))
+              .toList());
 
   private final int size;
   private final byte[] packed;
@@ -282,12 +292,13 @@ public final class ChoiceVector implements Encodable {
     return 31 * size + Arrays.hashCode(packed);
   }
 
+  /** Returns one of {@code -yna} per choice, which {@code EntryBallots} relies on. */
   @Override
   public String toString() {
-    StringBuilder text = new StringBuilder(size);
-    for (int index = 0; index < size; index++) {
-      text.append("-yna".charAt(get(index).ordinal()));
+    byte[] text = new byte[4 * packed.length];
+    for (int index = 0; index < packed.length; index++) {
+      System.arraycopy(TEXTS_BY_BYTE, 4 * Byte.toUnsignedInt(packed[index]), text, 4 * index, 4);
     }
-    return text.toString();
+    return new String(text, 0, size, StandardCharsets.ISO_8859_1);
   }
 }

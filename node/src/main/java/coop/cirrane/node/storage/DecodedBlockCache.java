@@ -74,7 +74,15 @@ final class DecodedBlockCache {
   BlockHeader getHeader(long height) {
     BlockHeader header = headersByHeight.getIfPresent(height);
     if (header == null) {
-      header = new EntryReader(store).getBlock(height).header();
+      if (!store.getManifest().holdsBlock(height)) {
+        throw EntryReader.createMissingBlockError(height);
+      }
+      header =
+          store
+              .getBlocks()
+              .findWithoutResults(height)
+              .orElseThrow(() -> store.getBlocks().createReadError(height))
+              .header();
       addHeader(header);
     }
     return header;

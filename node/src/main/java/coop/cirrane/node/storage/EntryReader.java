@@ -123,6 +123,21 @@ final class EntryReader implements MerkleNodeSource {
     return cached != null ? cached.height() : getBlockOfEntry(ledgerIndex).height();
   }
 
+  /**
+   * Caches the part of an entry's inclusion path that the index lacks, if its block is at hand. The
+   * block leaves its cache before a page of scattered entries is proved.
+   */
+  void cacheLowSiblings(long ledgerIndex) {
+    for (int level = 0; level < BlockIndexer.MIN_STORED_LEVEL; level++) {
+      long sibling = ledgerIndex >>> level ^ 1;
+      if (entryBlock != null
+          && entryBlock.containsEntry(sibling << level)
+          && entryBlock.containsEntry(((sibling + 1) << level) - 1)) {
+        var _ = getNode(level, sibling);
+      }
+    }
+  }
+
   EntryDetails getDetails(long ledgerIndex) {
     DecisionCache.Item cached = store.getDecisions().findItem(ledgerIndex);
     if (cached != null && store.getManifest().holdsEntries(ledgerIndex, ledgerIndex + 1)) {

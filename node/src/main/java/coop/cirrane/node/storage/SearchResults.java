@@ -33,10 +33,14 @@ final class SearchResults {
   /** Loads the entry, and keeps it if it matches. */
   void addCandidate(long ledgerIndex) {
     long height = reader.getHeightOfEntry(ledgerIndex);
-    cost += height == lastHeight ? 0 : BLOCK_COST;
+    boolean isNewBlock = height != lastHeight;
+    cost += isNewBlock ? BLOCK_COST : 0;
     lastHeight = height;
     EntryDetails details = reader.getDetails(ledgerIndex);
     if (filter.matches(details)) {
+      if (isNewBlock) {
+        reader.cacheLowSiblings(ledgerIndex);
+      }
       matches.add(details);
       valueByteCount +=
           details.proposal().map(signed -> signed.proposal().valueByteCount()).orElse(0);

@@ -52,8 +52,9 @@ import java.util.stream.IntStream;
 
 /**
  * Writes a validly signed year of rules version 4 for 600 nodes of 140 members. Each day is one
- * burst at 3,000/s. Four blocs of members vote no on a tenth of the proposals each, and the last
- * bloc votes one block later than the others. Members and keys are Zipf(1.0).
+ * burst of blocks, 80 ms apart, so 240 proposals per block are 3,000/s. Four blocs of members vote
+ * no on a tenth of the proposals each, and the last bloc votes one block later than the others.
+ * Members and keys are Zipf(1.0).
  */
 final class YearLedger {
   private static final int NODE_COUNT = 600;
@@ -61,7 +62,7 @@ final class YearLedger {
   private static final int BLOC_COUNT = 4;
   private static final int KEY_COUNT = 100_000;
   private static final int DAY_COUNT = 365;
-  private static final int BLOCK_SIZE = 240;
+
   private static final long BLOCK_INTERVAL_MS = 80;
 
   private final TestNetwork network =
@@ -84,10 +85,16 @@ final class YearLedger {
 
   private record Group(NodeSet nodes, BlsGroupSigner signer) {}
 
-  /** Takes the directory and the entry count. It also writes {@code genesis.json} there. */
+  /**
+   * Takes the directory, the entry count and the proposals per block. It also writes {@code
+   * genesis.json} there.
+   */
   public static void main(String[] arguments) throws IOException {
     new YearLedger()
-        .writeLedger(Files.createDirectories(Path.of(arguments[0])), Long.parseLong(arguments[1]));
+        .writeLedger(
+            Files.createDirectories(Path.of(arguments[0])),
+            Long.parseLong(arguments[1]),
+            Integer.parseInt(arguments[2]));
   }
 
   private Group createGroup(IntPredicate isMember) {
@@ -105,11 +112,11 @@ final class YearLedger {
                 .toList()));
   }
 
-  private void writeLedger(Path directory, long entryCount) throws IOException {
+  private void writeLedger(Path directory, long entryCount, int blockSize) throws IOException {
     Json.writeFile(directory.resolve("genesis.json"), genesis);
     long firstDayMs =
         Instant.now().truncatedTo(ChronoUnit.DAYS).minus(Duration.ofDays(DAY_COUNT)).toEpochMilli();
-    int blocksPerDay = (int) Math.ceilDiv(entryCount, DAY_COUNT * BLOCK_SIZE);
+    int blocksPerDay = (int) Math.ceilDiv(entryCount, DAY_COUNT * (long) blockSize);
     try (LedgerStorage storage =
         LedgerStorage.open(directory, genesis, network.scheme(), Throwable::printStackTrace)) {
       LedgerEngine engine = storage.getLedger().findEngine().orElseThrow();
@@ -134,7 +141,7 @@ final class YearLedger {
         List<CompletableFuture<List<SignedProposal>>> batches = new ArrayList<>();
         for (int index = 0; index < blocksPerDay + 2; index++) {
           long timeMs = startMs + index * BLOCK_INTERVAL_MS;
-          int count = index < blocksPerDay ? BLOCK_SIZE : 0;
+          int count = index < blocksPerDay ? blockSize : 0;
           SplittableRandom batchRandom = random.split();
           batches.add(
               CompletableFuture.supplyAsync(
