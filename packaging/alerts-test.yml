@@ -9,6 +9,8 @@ tests:
       - {series: 'cirrane_quota_exhausted', values: 0x3 1x9}
       - {series: 'cirrane_declines_to_lead', values: 0x3 1x9}
       - {series: 'cirrane_policy_invalid', values: 0x3 1x9}
+      - {series: 'cirrane_policy_unknown_types', values: 0x3 2x9}
+      - {series: 'cirrane_policy_notifications_failing', values: 0x3 1x9}
       - {series: 'cirrane_policy_webhook_failing', values: 0x3 1x9}
       # Half of the default deadline, at which the proposal expires and stops counting.
       - {series: 'cirrane_policy_oldest_awaiting_seconds', values: 0x3 1800x9}
@@ -32,6 +34,8 @@ tests:
           - {labels: '{alertname="CirraneQuotaExhausted"}', value: 1}
           - {labels: '{alertname="CirraneDeclinesToLead"}', value: 1}
           - {labels: '{alertname="CirranePolicyInvalid"}', value: 1}
+          - {labels: '{alertname="CirranePolicyUnknownType"}', value: 1}
+          - {labels: '{alertname="CirraneNotificationsFailing"}', value: 1}
           - {labels: '{alertname="CirraneWebhookFailing"}', value: 1}
           - {labels: '{alertname="CirraneBallotsUnanswered"}', value: 1}
           - {labels: '{alertname="CirraneDiskAlmostFull"}', value: 1}

@@ -47,6 +47,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The policy file is invalid, so the node casts no automatic ballot. Run cirrane ballots list.
+      - alert: CirranePolicyUnknownType
+        expr: cirrane_policy_unknown_types > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The policy names a type that the ledger lacks, so its default casts no yes. Run cirrane status.
+      - alert: CirraneNotificationsFailing
+        expr: cirrane_policy_notifications_failing == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The node cannot post its notifications. Its log has the cause.
       - alert: CirranePolicyRuleFailing
         expr: time() - (cirrane_policy_last_rule_failure_timestamp_seconds > 0) < 600
         labels: {severity: warning}

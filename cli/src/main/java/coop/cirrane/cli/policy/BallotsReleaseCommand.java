@@ -48,6 +48,10 @@ final class BallotsReleaseCommand implements Callable<Integer> {
     output.printResult(result);
     boolean hasReleased =
         responses.answers().stream().anyMatch(answer -> answer.path("released_count").asInt() > 0);
+    if (!hasReleased && responses.errors().isEmpty()) {
+      output.printProgress(
+          "cirrane: no such ballot is held at the given nodes; `ballots list` shows those of open proposals");
+    }
     return responses.getExitCode(
         releasesAll || hasReleased ? ExitCode.SUCCESS : ExitCode.NEGATIVE_RESULT);
   }

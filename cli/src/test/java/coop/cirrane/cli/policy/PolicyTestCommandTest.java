@@ -7,6 +7,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import coop.cirrane.cli.CommandResult;
 import coop.cirrane.cli.ExitCode;
+import coop.cirrane.core.json.Json;
+import coop.cirrane.ledger.TestNetwork;
+import coop.cirrane.node.config.OfficerKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +32,50 @@ class PolicyTestCommandTest {
         EXAMPLES.resolve("policy.yaml"),
         "--proposals",
         Files.writeString(directory.resolve("samples.jsonl"), text));
+  }
+
+  private CommandResult testPolicy(String text, Object... options) throws IOException {
+    Path genesisFile = directory.resolve("genesis.json");
+    Json.writeFile(genesisFile, TestNetwork.createNative(1, 1, 1, 1).genesis());
+    return runCommand(
+        "policy",
+        "test",
+        Files.writeString(directory.resolve("policy.yaml"), "version: 2\n" + text),
+        "--genesis",
+        genesisFile,
+        List.of(options));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "rules: [{when: proposal_type == 'bylaw', vote: manual}]",
+        "notifications: {url: 'https://a.example/', types: [node_ban, bylaw]}"
+      })
+  void reportsATypeThatTheLedgerLacks(String policy) throws IOException {
+    assertEquals(List.of("bylaw"), testPolicy(policy).assertExitCode(1).findValuesAsText("type"));
+    testPolicy(policy, "--added-type=bylaw").getJson();
+    testPolicy(policy + "\nexpected_types: [bylaw]").getJson();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "default: board | no board section",
+        "board: {required_count: 0, officers: {ann: KEY}} | required_count must be in 1..1",
+        "board: {required_count: 2, officers: {ann: KEY}} | required_count must be in 1..1",
+        "board: {required_count: 2, officers: {ann: KEY, bob: KEY}} | one public key for several",
+        "board: {required_count: 1, officers: [ann]} | must map 1 to 32",
+        "board: {required_count: 1, officers: {ann: ab}} | board.officers.ann",
+        "notifications: {url: \"http://a.example/\"} | https",
+        "notifications: {url: \"https://a.example/\", events: [open]} | opened, deadline or outcome",
+        "notifications: {url: \"https://a.example/\", deadline_warning_ms: 1d} | must be an integer"
+      })
+  void refusesAnInvalidBoardOrNotificationSection(String policy, String expectedError)
+      throws IOException {
+    testPolicy(policy.replace("KEY", OfficerKey.generate("ann").getPublicKey().toHex()))
+        .assertBadInput(expectedError);
   }
 
   @Test

@@ -55,7 +55,7 @@ public record BallotHealth(
       text.append("A rule of this node's policy has failed. ");
     }
     if (awaitingOperatorCount > 0) {
-      text.append("Proposals that await this node's operator: ")
+      text.append("Proposals that await this node's operator or board: ")
           .append(awaitingOperatorCount)
           .append(". ");
     }
