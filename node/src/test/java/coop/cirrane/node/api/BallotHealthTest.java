@@ -65,7 +65,7 @@ class BallotHealthTest {
               .results()
               .map(MatchResult::group)
               .toList();
-      assertEquals(4, alertedNames.size());
+      assertEquals(6, alertedNames.size());
       alertedNames.forEach(name -> assertTrue(metrics.contains("\n" + name + " "), name));
 
       Files.writeString(policyFile, policy);
