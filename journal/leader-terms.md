@@ -49,6 +49,10 @@ Rules that tell a censor from an overloaded leader had failed before. An objecti
 when an input that a block could hold has waited 1.25 s. It judges by blocks that it has executed, so a lagging node does not object, and by its monotonic clock, so block times do not matter. A node that is
 itself slow, or whose replica is busy half of the time, waits twice as long: it also reads certificates late, and a new leader does not relieve an overload.
 
+Admission control needs two more rules. A flooding member's proposals wait a second by design: on 600 nodes, its three nodes ended 13 terms in 25 s, for a p99 of 732 ms. A proposal
+therefore counts only after 5 s if its member got 500 a second in the last 8 blocks, which is what an honest leader gives any backlog. And a node refuses proposals once they wait a second, which could hide
+a leader that throttles a member, so it objects after half the time while it refuses.
+
 In a cluster with relays the leader hears it first, and all nodes one timeout later. Otherwise an overloaded leader would cause 360,000 messages per term at 600 nodes.
 
 | Faulty behavior | Before | Now |

@@ -317,6 +317,7 @@ final class EpochInstance {
     certificates.onCommitted(block.view());
     context.schedule.getTerms().onCommitted(block.view(), block.header().leaderIndex());
     monitor.onCommitted(block.header());
+    objector.onCommitted(block);
     tree.prune();
     caster.onCommitted(executed);
     submissions.onCommitted(block, head);

@@ -82,7 +82,12 @@ public final class Replica {
    */
   public Optional<Rejection> submitProposal(SignedProposal proposal, boolean isLowRate) {
     getLoop().getShared().clientShare.onProposalSubmitted();
-    return submitToOutbox(outbox -> outbox.addProposal(proposal, isLowRate));
+    Optional<Rejection> rejection =
+        submitToOutbox(outbox -> outbox.addProposal(proposal, isLowRate));
+    if (rejection.isPresent() && rejection.get().code() == Rejection.Code.OVERLOADED) {
+      getLoop().getInstance().objector.onProposalRefused();
+    }
+    return rejection;
   }
 
   /** Like {@link #submitProposal}. */

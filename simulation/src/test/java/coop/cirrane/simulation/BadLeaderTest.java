@@ -27,11 +27,12 @@ import coop.cirrane.simulation.cluster.SimulatedNode;
 import coop.cirrane.simulation.scenario.Configs;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,6 +83,10 @@ class BadLeaderTest extends ClusterTest {
 
   private Adversary getAdversary() {
     return new Adversary(cluster.getNode(0).getProcess());
+  }
+
+  private static int getSuccessor(Schedule schedule, long window) {
+    return schedule.getLeader(window + (schedule.getTerms().isContinued(window + 1) ? 2 : 1));
   }
 
   private boolean hasBlockInWindow(long window) {
@@ -272,7 +277,7 @@ class BadLeaderTest extends ClusterTest {
                     AdaptiveLeader.LastBlock.ALL_NODES,
                     0));
     start(createOptions(seed, 7).setBehavior(0, spoiler).setRegionIndexes(_ -> 0));
-    Schedule schedule = cluster.getSchedule();
+    Schedule schedule = cluster.getHonestNodes().getFirst().getProcess().getReplica().getSchedule();
     cluster
         .getNetwork()
         .setFilter(
@@ -280,17 +285,21 @@ class BadLeaderTest extends ClusterTest {
                 sender.isHonest()
                     || !(message instanceof Message.BlockProposal proposal)
                     || receiver.getIndex()
-                        != schedule.getLeader(
-                            Views.getWindow(proposal.block().block().view()) + 1));
+                        != getSuccessor(
+                            schedule, Views.getWindow(proposal.block().block().view())));
+    Map<Long, Integer> leadersByTermWindow = new TreeMap<>();
     while (getWindow() < 30) {
+      objectToTerm();
+      leadersByTermWindow.put(
+          schedule.getTerms().getTermWindow(getWindow()), schedule.getLeader(getWindow()));
       submitProposal();
       cluster.advanceTime(Duration.ofMillis(20));
     }
     assertEquals(
         List.of(),
-        LongStream.range(1, 29)
-            .filter(window -> schedule.getLeader(window) != 0 && !hasBlockInWindow(window))
-            .boxed()
+        leadersByTermWindow.keySet().stream()
+            .filter(window -> window > 0 && window < 29)
+            .filter(window -> leadersByTermWindow.get(window) != 0 && !hasBlockInWindow(window))
             .toList());
   }
 

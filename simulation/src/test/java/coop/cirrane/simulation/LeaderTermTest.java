@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import coop.cirrane.consensus.Replica;
+import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Schedule;
 import coop.cirrane.consensus.protocol.Terms;
@@ -20,14 +21,20 @@ import coop.cirrane.simulation.byzantine.StallingLeader;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.CostModel;
 import coop.cirrane.simulation.cluster.NodeProcess;
+import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import coop.cirrane.simulation.cluster.Slowdowns;
 import coop.cirrane.simulation.scenario.Configs;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -200,7 +207,7 @@ class LeaderTermTest extends ClusterTest {
   void theBlockIntervalGrowsWithTheLoad() {
     start(createOptions(1, 4).setCosts(CostModel.ONE_CORE));
     long fastMs = measureWindowMs();
-    cluster.getNodes().forEach(node -> Slowdowns.setCpuPercent(node, 20));
+    cluster.getNodes().forEach(node -> Slowdowns.setCpuPercent(node, 15));
     long slowMs = measureWindowMs();
 
     assertTrue(fastMs < 40 * Views.WINDOW_LENGTH, "a window took " + fastMs + " ms");
@@ -251,6 +258,77 @@ class LeaderTermTest extends ClusterTest {
     submitForWindows(2);
 
     assertEquals(isSlow, cluster.getLeader().equals(leader));
+  }
+
+  /** Returns the number of refusals. */
+  private int submitAsOneMember(SimulatedNode node, int countPerStep, Duration duration) {
+    int[] refusedCount = {0};
+    for (long elapsedMs = 0; elapsedMs < duration.toMillis(); elapsedMs += 10) {
+      List<SignedProposal> proposals =
+          Stream.generate(
+                  () -> client.createProposal(ProposalType.DISPATCH_RULE, "k", "1", LIFETIME))
+              .filter(
+                  signed -> signed.proposal().memberId().equals(SimulatedCluster.formatMemberId(0)))
+              .limit(countPerStep)
+              .toList();
+      node.execute(
+          replica ->
+              proposals.forEach(
+                  signed -> replica.submitProposal(signed).ifPresent(_ -> refusedCount[0]++)));
+      cluster.advanceTime(Duration.ofMillis(10));
+    }
+    return refusedCount[0];
+  }
+
+  @Test
+  void aMemberThatFloodsEndsNoTerm() {
+    start(createOptions(1, 4).setConfig(Configs.createWithInterval(150)));
+    rotateUntilSuccessorDiffers();
+    long window = Views.getWindow(getView());
+
+    int refusedCount = submitAsOneMember(getFollowers().getFirst(), 25, Duration.ofSeconds(4));
+
+    assertTrue(refusedCount > 0);
+    assertEquals(
+        window, cluster.getSchedule().getTerms().getTermWindow(Views.getWindow(getView())));
+  }
+
+  @Test
+  void aLeaderThatThrottlesAMemberLosesItsTerm() {
+    Queue<SignedProposal> heldProposals = new ArrayDeque<>();
+    Set<Digest> seenIds = new HashSet<>();
+    Behavior throttler =
+        new Behavior() {
+          @Override
+          public void onStart(NodeProcess process) {
+            process.schedule(5, () -> onStart(process));
+            if (!heldProposals.isEmpty()) {
+              Inputs inputs = Inputs.ofProposals(List.of(heldProposals.remove()));
+              process.deliver("n0001", new Message.InputSubmission(0, inputs));
+            }
+          }
+
+          @Override
+          public void receive(NodeProcess process, String peerId, Message message) {
+            if (message instanceof Message.InputSubmission(_, Inputs inputs)
+                && !inputs.proposals().isEmpty()) {
+              inputs.proposals().stream()
+                  .filter(signed -> seenIds.add(signed.id()))
+                  .forEach(heldProposals::add);
+            } else {
+              process.deliver(peerId, message);
+            }
+          }
+        };
+    start(createOptions(1, 4).setBehavior(0, throttler));
+    rotateLeaderUntil(leader -> !leader.isHonest() && !isNextLeader(leader));
+    assertEquals(0, submitAsOneMember(cluster.getNode(1), 2, Duration.ofSeconds(7)));
+    assertEquals(0, cluster.getLeader().getIndex());
+
+    int refusedCount = submitAsOneMember(cluster.getNode(1), 3, Duration.ofSeconds(5));
+
+    assertTrue(refusedCount < 140, refusedCount + " refusals");
+    assertNotEquals(0, cluster.getLeader().getIndex());
   }
 
   @Test

@@ -71,13 +71,13 @@ public final class Tuning {
   public static final long MAX_BLOCK_INTERVAL_MS = 120;
 
   /** From this share of busy time in a leader's replica thread on, its block interval grows. */
-  public static final int PACED_LOAD_PERCENT = 40;
+  public static final int PACED_LOAD_PERCENT = 55;
 
   /** Below this share, leading leaves enough of a core to the node's other work. */
   public static final int MIN_LOADED_PERCENT = 15;
 
   /** From a build to its notarization in the reference network, while cores have time to spare. */
-  public static final long PROMPT_NOTARIZATION_MS = 90;
+  public static final long PROMPT_NOTARIZATION_MS = 110;
 
   /** {@link #HANDOFF_MS} for a window that ends by its views. */
   public static final int HANDOFF_VIEW_COUNT = 5;

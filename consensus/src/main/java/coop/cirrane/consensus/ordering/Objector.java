@@ -1,5 +1,6 @@
 package coop.cirrane.consensus.ordering;
 
+import com.google.common.collect.EvictingQueue;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
@@ -9,9 +10,15 @@ import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
+import coop.cirrane.core.block.Block;
 import coop.cirrane.core.vote.Views;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.stream.Stream;
 
 /**
  * Ends the term of a leader that commits blocks and omits an input of this node. Nobody checks an
@@ -21,6 +28,12 @@ import java.util.Optional;
 public final class Objector {
   private static final int BUSY_PERCENT = 50;
 
+  /** Just under the proposals per second that an honest leader gives a member with a backlog. */
+  private static final int SERVED_PROPOSAL_RATE = 500;
+
+  /** The proposals of such a member may wait this many times as long. */
+  private static final int SERVED_DELAY_FACTOR = 4;
+
   private final EpochContext context;
   private final CertificateStore certificates;
   private final BlockTree tree;
@@ -28,6 +41,9 @@ public final class Objector {
   private final Availability availability;
   private final InputPipeline pipeline;
   private final EscalatedInput escalatedInput;
+
+  /** {@code BlockServer} holds these blocks too, so they take no further memory. */
+  private final Queue<Block> recentBlocks = EvictingQueue.create(8);
 
   /** The first window of the term that the following fields describe. */
   private long termWindow = -1;
@@ -42,6 +58,7 @@ public final class Objector {
 
   private long sampleMs = ReplicaContext.NEVER_MS;
   private long nextSearchMs = ReplicaContext.NEVER_MS;
+  private long refusedMs = ReplicaContext.NEVER_MS;
   private long resumedMs = ReplicaContext.NEVER_MS;
 
   public Objector(
@@ -87,6 +104,15 @@ public final class Objector {
   /** Notes that this node could not run, so that its own delay is not blamed on the leader. */
   public void onResumed() {
     resumedMs = context.getNowMs();
+  }
+
+  public void onCommitted(Block block) {
+    recentBlocks.add(block);
+  }
+
+  /** Notes that this node has refused a proposal, because too many of its member wait. */
+  public void onProposalRefused() {
+    refusedMs = context.getNowMs();
   }
 
   /** In a large cluster the leader is told first, so an honest one spares all nodes the message. */
@@ -159,12 +185,54 @@ public final class Objector {
     boolean isSlow =
         context.delays.getLoadPercent() >= BUSY_PERCENT
             || availability.findDeclineReason().isPresent();
-    long sentBeforeMs =
-        judgedMs - Tuning.OBJECTION_DELAY_MS * (isSlow ? 2 : 1) - pacemaker.getRoundTripMs();
-    if (pacemaker.getTermWorkMs() < Tuning.OBJECTION_DELAY_MS || sentBeforeMs < resumedMs) {
+    long delayMs = Tuning.OBJECTION_DELAY_MS * (isSlow ? 2 : 1);
+    long endMs = judgedMs - pacemaker.getRoundTripMs();
+    if (pacemaker.getTermWorkMs() < Tuning.OBJECTION_DELAY_MS || endMs - delayMs < resumedMs) {
       return Optional.empty();
     }
-    return pipeline.streamOverdueInputs(sentBeforeMs).filter(this::needsBlock).findFirst();
+    // Refusals keep the wait near a second, and would hide a leader that throttles a member.
+    Stream<Inputs> throttled =
+        nowMs - refusedMs < delayMs
+            ? pipeline
+                .streamOverdueInputs(endMs - delayMs / 2)
+                .filter(input -> !input.proposals().isEmpty())
+            : Stream.empty();
+    Map<String, Boolean> isServedByMember = new HashMap<>();
+    return Stream.concat(pipeline.streamOverdueInputs(endMs - delayMs), throttled)
+        .filter(input -> !isServed(input, isServedByMember))
+        .filter(this::needsBlock)
+        .findFirst()
+        .or(
+            () ->
+                isServedByMember.containsValue(true)
+                    ? pipeline
+                        .streamOverdueInputs(
+                            endMs - SERVED_DELAY_FACTOR * Tuning.OBJECTION_DELAY_MS)
+                        .filter(this::needsBlock)
+                        .findFirst()
+                    : Optional.empty());
+  }
+
+  /** Returns whether the input is a proposal that waits because its member floods the leader. */
+  private boolean isServed(Inputs input, Map<String, Boolean> isServedByMember) {
+    return input.proposals().stream()
+        .anyMatch(
+            signed ->
+                isServedByMember.computeIfAbsent(signed.proposal().memberId(), this::isServed));
+  }
+
+  private boolean isServed(String memberId) {
+    nextSearchMs = context.getNowMs() + pacemaker.getTimeoutMs() / 2;
+    long proposalCount =
+        recentBlocks.stream()
+            .skip(1)
+            .flatMap(block -> block.listProposals().stream())
+            .filter(signed -> signed.proposal().memberId().equals(memberId))
+            .count();
+    LongSummaryStatistics timesMs =
+        recentBlocks.stream().mapToLong(block -> block.header().timestampMs()).summaryStatistics();
+    return proposalCount > 0
+        && 1_000 * proposalCount >= SERVED_PROPOSAL_RATE * (timesMs.getMax() - timesMs.getMin());
   }
 
   /** Inputs that no block can hold are tried again only after a pause. */

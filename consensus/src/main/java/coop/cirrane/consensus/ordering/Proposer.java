@@ -116,8 +116,9 @@ public final class Proposer {
     if (context.isLeader(window) && !voter.hasNullifiedCurrentView() && pacemaker.isLeaderKnown()) {
       leadWindow(window);
     }
-    // The next leader sends its inputs ahead while the last block awaits notarization.
-    if (context.getTargets().currentWindow() > window
+    // The next leader sends its inputs ahead while the last certificate forms.
+    if ((context.getTargets().currentWindow() > window || voter.hasNullifiedCurrentView())
+        && !context.isContinued(window + 1)
         && context.isLeader(window + 1)
         && !isSigning) {
       LedgerState tip = tree.getTipState();
