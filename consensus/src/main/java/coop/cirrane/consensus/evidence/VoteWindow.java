@@ -101,15 +101,25 @@ final class VoteWindow {
    * Returns whether the vote is new and is kept. Of each kind and view a signer keeps one, since a
    * second has proved its offense.
    */
-  boolean addVote(int signerIndex, OfVote vote) {
-    Statement statement = vote.statement();
+  boolean addVote(int signerIndex, OfVote received) {
+    Statement statement = received.statement();
     // An invalid copy must not keep the valid one out.
     if (findVote(signerIndex, statement)
-        .filter(earlier -> earlier.equals(vote) || verifyVote(earlier).isPresent())
+        .filter(earlier -> earlier.equals(received) || verifyVote(earlier).isPresent())
         .isPresent()) {
       return false;
     }
-    listConflictingVotes(signerIndex, statement).forEach(other -> reportConflict(other, vote));
+    List<OfVote> conflicting = listConflictingVotes(signerIndex, statement);
+    // One forged vote can conflict with many held ones, and is verified once for all of them.
+    OfVote vote =
+        !conflicting.isEmpty()
+                && conflicting.stream().anyMatch(other -> verifier.isNewOffense(other, received))
+            ? verifyVote(received).orElse(null)
+            : received;
+    if (vote == null) {
+      return false;
+    }
+    conflicting.forEach(other -> reportConflict(other, vote));
     if (statement.kind() == VoteKind.PROPOSE && proposalsByView.get(statement.view()).size() < 2) {
       proposalsByView.put(statement.view(), statement.blockHash());
     }
