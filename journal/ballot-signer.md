@@ -74,3 +74,17 @@ A journal whose voter has left is cleared for the successor. One whose voter is 
 Choices of earlier versions name no voter; only a node of the upgrade's snapshot imports them.
 
 The import is not enforced. Enforcing it needs a proof for every carried batch, which a node may have pruned, and it would prevent no offense.
+
+## Cost per block, as first measured
+
+`bin/test -pl node -am -Dtest=BallotSignerBenchmark -DenableAssertions=false` times one call per block of 180 proposals, with real keys and syncs.
+These are the ranges of four rounds of 4,500 blocks with five nodes, on a loaded Xeon virtual machine with ext4.
+
+| Call | CPU time | p50 | p99 |
+| --- | --- | --- | --- |
+| One vote | 309 to 346 us | 0.46 to 0.54 ms | 1.5 to 2.4 ms |
+| With a head, a header and a record | 374 to 489 us | 0.57 to 0.73 ms | 2.2 to 5.2 ms |
+| With the record's BLS signature too | 540 to 678 us | 0.70 to 0.95 ms | 2.1 to 4.2 ms |
+| The second row in a separate signer, which checks the pairing | 1,607 to 1,664 us | 1.71 to 1.92 ms | 3.4 to 4.7 ms |
+
+The slowest call took 37 ms. The 180 mixed choices are 107 bytes of the append. A record with one choice in each of 2,700 cold chunks takes 14 to 20 ms.
