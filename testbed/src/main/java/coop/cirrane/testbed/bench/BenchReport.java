@@ -259,6 +259,7 @@ public final class BenchReport {
     json.put(
         "max_commit_gap_ms",
         computeMaxGapMs(settings.getMeasuredStartUs(), settings.getMeasuredEndUs()));
+    json.put("max_receipt_interval_ms", computeMaxReceiptIntervalMs());
     Optional<NodeReport.Lag> maxLag =
         lags.stream()
             .filter(lag -> settings.isMeasured(lag.timeMs() * 1000))
@@ -382,6 +383,15 @@ public final class BenchReport {
       previousUs = nextUs;
     }
     return Quantiles.toMilliseconds(maxGapUs);
+  }
+
+  /** Like the longest gap, without the first proposal's latency unless no receipt follows it. */
+  private double computeMaxReceiptIntervalMs() {
+    long startUs = settings.getMeasuredStartUs();
+    if (receiptTimesUs.length > 0 && receiptTimesUs[0] < settings.getMeasuredEndUs()) {
+      startUs = Math.max(startUs, receiptTimesUs[0] + 1);
+    }
+    return computeMaxGapMs(startUs, settings.getMeasuredEndUs());
   }
 
   /** Returns one row per second. Latencies belong to the second of the scheduled time. */

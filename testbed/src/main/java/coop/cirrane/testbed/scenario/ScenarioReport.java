@@ -39,7 +39,7 @@ final class ScenarioReport {
     addLatency(2, "blocs", 450, 300);
     addLatency(3, "delayed", REQUIRED_DELAYED_MS, 300);
     addField(4, "delayed", "p99 of expiry delay, ms", "/expiry_delay_ms/p99", 500, 250);
-    addField(5, "epoch-change", "longest gap, ms", "/max_commit_gap_ms", 500, 200);
+    addField(5, "epoch-change", "longest gap, ms", "/max_receipt_interval_ms", 500, 200);
     List<String> pauses =
         List.of("pause-unanimous", "pause-blocs", "pause-independent", "pause-delayed");
     pauses.forEach(step -> addLatency(6, step, 750, 500));

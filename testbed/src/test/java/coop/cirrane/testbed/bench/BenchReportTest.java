@@ -100,6 +100,17 @@ class BenchReportTest {
   }
 
   @Test
+  void theReceiptIntervalOmitsTheFirstProposalsLatency() {
+    List<Row> rows = createSteadyRows();
+    rows.subList(0, 9).clear();
+    rows.remove(50);
+    JsonNode report = computeReport(rows);
+    assertEquals(991, report.get("max_commit_gap_ms").asDouble());
+    assertEquals(198, report.get("max_receipt_interval_ms").asDouble());
+    assertEquals(10_000, computeReport(List.of()).get("max_receipt_interval_ms").asDouble());
+  }
+
+  @Test
   void pauseSeparatesTheProposalsThatNeedThePausedNode() {
     // Without node-000, 78% of the weight runs. It resumes at 4 s.
     List<Row> rows = createSteadyRows();
