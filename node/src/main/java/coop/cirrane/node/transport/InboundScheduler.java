@@ -79,6 +79,10 @@ final class InboundScheduler {
       return !backlog.isEmpty() && !isLarge(backlog.element());
     }
 
+    private int countExcessBytes() {
+      return Math.max(0, backlogByteCount - PeerTransport.RESERVED_BYTES_PER_PEER);
+    }
+
     boolean isFull() {
       return backlogByteCount > MAX_BACKLOG_BYTES;
     }
@@ -99,7 +103,10 @@ final class InboundScheduler {
 
   private final TimeBudget totalBudget = new TimeBudget(MAX_TURN_NS, TOTAL_CREDIT_DIVISOR);
   private boolean isDecoding;
+
+  /** Beyond the reserves of the peers. */
   private long totalBacklogByteCount;
+
   private boolean isTurnScheduled;
   private long waitStartNs;
 
@@ -248,8 +255,9 @@ final class InboundScheduler {
 
   private void addBacklogBytes(Account account, int delta) {
     boolean wasFull = account.isFull();
+    totalBacklogByteCount -= account.countExcessBytes();
     account.backlogByteCount += delta;
-    totalBacklogByteCount += delta;
+    totalBacklogByteCount += account.countExcessBytes();
     if (wasFull != account.isFull()) {
       account.peer.updateReadInterest();
     }

@@ -5,15 +5,17 @@ import java.util.Set;
 
 /** Bounds the memory that the incomplete inbound frames of all connections hold. */
 final class IncompleteFrames {
-  /** Connections with an incomplete frame, oldest frame first. */
+  /** Connections with an incomplete frame beyond their reserve, oldest frame first. */
   private final Set<Connection> bufferingConnections = new LinkedHashSet<>();
 
   private long bufferedByteCount;
 
   /**
-   * Accounts for an incomplete frame. Above the limit, the connections with the oldest are closed.
+   * Accounts for an incomplete frame. If those beyond their reserves exceed the limit, the
+   * connections with the oldest are closed.
    */
-  void updateBufferedBytes(Connection connection, int byteCount) {
+  void updateBufferedBytes(Connection connection, int frameByteCount) {
+    int byteCount = Math.max(0, frameByteCount - PeerTransport.RESERVED_BYTES_PER_PEER);
     if (byteCount == connection.bufferedByteCount) {
       return;
     }

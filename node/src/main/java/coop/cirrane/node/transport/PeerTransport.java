@@ -50,6 +50,12 @@ public final class PeerTransport implements AutoCloseable {
   /** The limit of each of: all outbound queues, all incomplete frames, all inbound backlogs. */
   static final long MAX_BUFFERED_BYTES = 48 << 20;
 
+  /**
+   * What each peer may buffer inbound beside that total. Every node can send a new leader one of
+   * the largest proposals at once, after a burst of small ones.
+   */
+  static final int RESERVED_BYTES_PER_PEER = 224 << 10;
+
   public static final int MAX_GUEST_PAYLOAD_BYTES = 64 << 10;
 
   /** A broadcast or a large frame is written at once. Others wait for the end of the task. */

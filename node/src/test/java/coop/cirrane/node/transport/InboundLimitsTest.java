@@ -29,6 +29,11 @@ class InboundLimitsTest {
   private static final int FRAME_BYTES = 1 << 20;
   private static final int FRAME_COUNT = (int) (PeerTransport.MAX_BUFFERED_BYTES / FRAME_BYTES);
 
+  private static final int RESERVED_BYTES = PeerTransport.RESERVED_BYTES_PER_PEER;
+
+  /** A burst of 64 KiB, and one of the largest proposals. */
+  private static final int LARGE_SUBMISSION_BYTES = 193 << 10;
+
   /** What InboundScheduler adds to each payload's length. */
   private static final int FRAME_OVERHEAD_BYTES = 48;
 
@@ -52,17 +57,38 @@ class InboundLimitsTest {
   }
 
   /** An honest node sends a new leader at least one proposal, which can have 128 KiB. */
-  @ParameterizedTest
-  @CsvSource({"380, false", "400, true"})
-  void knownIssueOneLargeProposalPerPeerClosesConnections(int peerCount, boolean expectsClose)
-      throws IOException {
+  @Test
+  void oneLargeProposalPerPeerClosesNoConnection() throws IOException {
     try (TransportFixture fixture = new TransportFixture(4)) {
       IncompleteFrames frames = new IncompleteFrames();
       List<Connection> closedConnections = new ArrayList<>();
-      openConnections(fixture, peerCount, closedConnections)
-          .forEach(connection -> frames.updateBufferedBytes(connection, 128 << 10));
-      assertEquals(expectsClose, !closedConnections.isEmpty());
+      openConnections(fixture, 1_000, closedConnections)
+          .forEach(connection -> frames.updateBufferedBytes(connection, LARGE_SUBMISSION_BYTES));
+      assertEquals(List.of(), closedConnections);
     }
+  }
+
+  @Test
+  void oneLargeProposalPerPeerDropsNoFrame() {
+    List<Throwable> failures = new CopyOnWriteArrayList<>();
+    try (ReplicaThread thread = new ReplicaThread(failures::add)) {
+      InboundScheduler scheduler = createScheduler(thread);
+      FrameDecoder.Payload payload = createPayload(LARGE_SUBMISSION_BYTES);
+      deliveryTime = Duration.ofMillis(30);
+      CompletableFuture.runAsync(
+              () -> {
+                for (int index = 0; index < 1_000; index++) {
+                  Peer peer = new Peer("peer-" + index, null, new OutboundQueue.Totals());
+                  assertTrue(scheduler.submit(peer, payload).isEmpty());
+                }
+                assertTrue(deliveredCount.get() < 100);
+                deliveryTime = Duration.ZERO;
+              },
+              thread)
+          .join();
+      TestSupport.waitUntil("the frames are delivered", () -> deliveredCount.get() == 1_000);
+    }
+    assertEquals(List.of(), failures);
   }
 
   @Test
@@ -73,17 +99,18 @@ class InboundLimitsTest {
       List<Connection> connections = openConnections(fixture, FRAME_COUNT + 1, closedConnections);
       connections
           .subList(0, FRAME_COUNT)
-          .forEach(connection -> frames.updateBufferedBytes(connection, FRAME_BYTES));
+          .forEach(
+              connection -> frames.updateBufferedBytes(connection, RESERVED_BYTES + FRAME_BYTES));
       assertEquals(List.of(), closedConnections);
 
       // Connection 0 completes its frame and starts another, so connection 1 has the oldest.
       frames.updateBufferedBytes(connections.getFirst(), 0);
-      frames.updateBufferedBytes(connections.getFirst(), FRAME_BYTES);
+      frames.updateBufferedBytes(connections.getFirst(), RESERVED_BYTES + FRAME_BYTES);
       assertEquals(List.of(), closedConnections);
 
-      frames.updateBufferedBytes(connections.getLast(), 1);
+      frames.updateBufferedBytes(connections.getLast(), RESERVED_BYTES + 1);
       assertEquals(List.of(connections.get(1)), closedConnections);
-      frames.updateBufferedBytes(connections.getLast(), FRAME_BYTES);
+      frames.updateBufferedBytes(connections.getLast(), RESERVED_BYTES + FRAME_BYTES);
       assertEquals(List.of(connections.get(1)), closedConnections);
     }
   }
@@ -224,7 +251,7 @@ class InboundLimitsTest {
         TransportFixture.CHANNEL, new byte[byteCount - FRAME_OVERHEAD_BYTES]);
   }
 
-  /** Exhausts the peer's time credit, then queues MAX_BUFFERED_BYTES + excessByteCount bytes. */
+  /** Exhausts the peer's time credit, then queues its reserve, the total and excessByteCount. */
   private void fillBacklog(IntPredicate submitFrame, int frameCount, int excessByteCount) {
     int frameBytes = (int) (PeerTransport.MAX_BUFFERED_BYTES / frameCount);
     deliveryTime = Duration.ofMillis(30);
@@ -234,7 +261,7 @@ class InboundLimitsTest {
     } while (deliveredCount.getAndSet(0) > 0);
     deliveryTime = Duration.ZERO;
     for (int count = 1; count < frameCount; count++) {
-      assertTrue(submitFrame.test(frameBytes));
+      assertTrue(submitFrame.test(frameBytes + (count == 1 ? RESERVED_BYTES : 0)));
     }
   }
 }
