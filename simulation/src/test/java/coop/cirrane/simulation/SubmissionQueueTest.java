@@ -63,6 +63,12 @@ class SubmissionQueueTest extends ClusterTest {
     cluster.getNodes(1, 2, 3).forEach(SimulatedNode::pause);
   }
 
+  /** Commits then take too long for a member to exceed its share. */
+  private void startWithSlowCommits() {
+    start(createOptions(1, 4));
+    cluster.getNodes().forEach(node -> cluster.getNetwork().setSendDelayMs(node, 20));
+  }
+
   /** The members from 0 to {@code memberCount - 1} take turns. */
   private List<SignedProposal> createLargestProposals(int count, int memberCount) {
     List<KeyChange> changes =
@@ -239,8 +245,22 @@ class SubmissionQueueTest extends ClusterTest {
   }
 
   @Test
+  void aMemberExceedsItsShareWhileCommitsArePrompt() {
+    start(createOptions(1, 4).setRegionIndexes(_ -> 0));
+    for (SimulatedNode node : cluster.getNodes()) {
+      List<SignedProposal> proposals = createProposals(0, 2_000, "1");
+      node.execute(replica -> proposals.forEach(replica::submitProposal));
+    }
+    advanceSeconds(5);
+    List<Block> blocks = cluster.getInvariants().getBlocks();
+    assertEquals(8_000, blocks.stream().mapToInt(block -> block.header().batchSize()).sum());
+    int maxSize = blocks.stream().mapToInt(block -> block.header().batchSize()).max().orElseThrow();
+    assertTrue(maxSize > 2 * Tuning.MEMBER_PROPOSALS_PER_BLOCK, maxSize + " proposals");
+  }
+
+  @Test
   void aMemberWithABacklogAtEveryNodeGetsOnlyItsShareOfEachBlock() {
-    start(createOptions(1, 4));
+    startWithSlowCommits();
     for (SimulatedNode node : cluster.getNodes()) {
       List<SignedProposal> proposals = createProposals(0, 2_000, "1");
       node.execute(replica -> proposals.forEach(replica::submitProposal));
@@ -270,7 +290,7 @@ class SubmissionQueueTest extends ClusterTest {
 
   @Test
   void aClientWithALowRateIsNotRefusedForItsMembersBacklog() {
-    start(createOptions(1, 4));
+    startWithSlowCommits();
     assertEquals(12_000, countAccepted(0, 12_000, "1"));
     cluster.advanceTime(Duration.ofMillis(1_100));
     assertEquals(0, countAccepted(0, 1, "1"));

@@ -101,12 +101,12 @@ public final class Tuning {
 
   // Admission. journal/fair-admission.md has the measurements.
 
-  /** A backlog in larger blocks takes so long to relay that nodes time out and fetch them. */
-  public static final int MAX_BLOCK_PROPOSAL_COUNT = 1_280;
+  /** The load that blocks which are not final may hold before any has been measured. */
+  public static final int MIN_OPENING_WINDOW = 1_280;
 
   /**
-   * One member's share of a block, unless the others have more than twice as many. From 40 members
-   * on it is half of this: at 600 nodes, three times the busiest member's peak rate.
+   * One member's share of a block while commits are slow, unless the others have more than twice as
+   * many. From 40 members on it is half of this.
    */
   public static final int MEMBER_PROPOSALS_PER_BLOCK = 128;
 

@@ -19,6 +19,9 @@ final class OpeningWindow {
    */
   private static final double TARGET_LATENCY_MS = 500;
 
+  /** Members exceed their shares only while the blocks that are not final hold less than this. */
+  private static final double SPARE_LATENCY_MS = 100;
+
   /** A block that took the whole window would keep a busy leader silent for a timeout. */
   private static final int MIN_BLOCK_COUNT = 3;
 
@@ -27,6 +30,15 @@ final class OpeningWindow {
 
   /** No amount of ballots can keep this many proposals out of the blocks that are not final. */
   private static final int RESERVED_PROPOSAL_COUNT = 256;
+
+  /**
+   * What one block may open.
+   *
+   * @param maxCount may be negative
+   * @param spareCount the size up to which members may exceed their shares. It leaves half of
+   *     {@code maxCount} to proposals that arrive later.
+   */
+  record Allowance(int maxCount, int spareCount) {}
 
   private final BlockTree tree;
 
@@ -48,17 +60,20 @@ final class OpeningWindow {
     return Math.max(block.header().batchSize(), block.getBodyByteCount() / BYTES_PER_LOAD_UNIT);
   }
 
-  /** Returns how many proposals a child of {@code parent} may open. It may be negative. */
-  int getFreeCount(LedgerState parent) {
-    int window = Math.max(Tuning.MAX_BLOCK_PROPOSAL_COUNT, (int) recentLoad);
-    int freeCount = window;
-    int freeReservedCount = RESERVED_PROPOSAL_COUNT;
+  /** Returns the limits of a child of {@code parent}. */
+  Allowance computeAllowance(LedgerState parent) {
+    int pendingLoad = 0;
+    int pendingProposalCount = 0;
     for (PendingBlock pending : tree.getExecutedPath(parent.blockHash())) {
-      freeCount -= computeLoad(pending.block());
-      freeReservedCount -= pending.header().batchSize();
+      pendingLoad += computeLoad(pending.block());
+      pendingProposalCount += pending.header().batchSize();
     }
-    return Math.min(
-        Math.max(freeCount, freeReservedCount),
-        Math.min(window / MIN_BLOCK_COUNT, Tuning.MAX_BLOCK_PROPOSAL_COUNT));
+    int window = Math.max(Tuning.MIN_OPENING_WINDOW, (int) recentLoad);
+    int maxCount =
+        Math.min(
+            Math.max(window - pendingLoad, RESERVED_PROPOSAL_COUNT - pendingProposalCount),
+            window / MIN_BLOCK_COUNT);
+    int spareWindow = (int) (recentLoad * SPARE_LATENCY_MS / TARGET_LATENCY_MS);
+    return new Allowance(maxCount, Math.min(spareWindow - pendingLoad, maxCount / 2));
   }
 }

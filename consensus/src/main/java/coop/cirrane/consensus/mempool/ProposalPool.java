@@ -105,7 +105,7 @@ public final class ProposalPool {
     window = new OpeningWindow(tree);
     minMemberShare =
         Math.clamp(
-            2 * Tuning.MAX_BLOCK_PROPOSAL_COUNT / context.epoch.snapshot().members().size(),
+            2 * Tuning.MIN_OPENING_WINDOW / context.epoch.snapshot().members().size(),
             Tuning.MEMBER_PROPOSALS_PER_BLOCK / 2,
             Tuning.MEMBER_PROPOSALS_PER_BLOCK);
     this.context = context;
@@ -307,17 +307,19 @@ public final class ProposalPool {
             .isPresent();
   }
 
-  /** Removes further proposals for the next block from the queues, up to each member's share. */
+  /** Removes further proposals for the next block from the queues, within the window's limits. */
   private List<Received> selectProposals(LedgerState parent, long timestampMs) {
     List<Received> selected = new ArrayList<>();
     Map<String, FairQueue<Integer, Received>> servedQueues = new LinkedHashMap<>();
-    int maxCount = window.getFreeCount(parent) - staged.size();
+    OpeningWindow.Allowance allowance = window.computeAllowance(parent);
     while (!queuesByMember.isEmpty()
-        && selected.size() < maxCount
+        && staged.size() + selected.size() < allowance.maxCount()
         && stagedByteCount < MAX_SELECTED_BYTES) {
       var turn = queuesByMember.pollFirstEntry();
       int share = stagedSharesByMember.getOrDefault(turn.getKey(), 0);
-      if (share >= Math.max(minMemberShare, (staged.size() + selected.size() - share) / 2)) {
+      int takenCount = staged.size() + selected.size();
+      if (Math.max(share, takenCount) >= allowance.spareCount()
+          && share >= Math.max(minMemberShare, (takenCount - share) / 2)) {
         servedQueues.put(turn.getKey(), turn.getValue());
         continue;
       }

@@ -29,7 +29,6 @@ final class BlockPacer {
   private long readUntilMs = ReplicaContext.NEVER_MS;
 
   private boolean isLastBlockSmall;
-  private int lastBatchSize;
 
   /** The recent time from the start of a block to its notarization. */
   private double meanNotarizationMs;
@@ -48,18 +47,15 @@ final class BlockPacer {
 
   /**
    * Each block costs every node a fixed time, so the interval grows with this node's load, which
-   * includes a follower's work. Full blocks end that, since they would limit the rate.
+   * includes a follower's work.
    */
   long getBlockIntervalMs() {
     long minMs = getMinIntervalMs();
     double load =
         (double) (context.delays.getLoadPercent() - Tuning.PACED_LOAD_PERCENT)
             / (100 - Tuning.PACED_LOAD_PERCENT);
-    double freeSpace = 1 - (double) lastBatchSize / Tuning.MAX_BLOCK_PROPOSAL_COUNT;
     return minMs
-        + Math.round(
-            Math.max(0, Tuning.MAX_BLOCK_INTERVAL_MS - minMs)
-                * Math.clamp(Math.min(load, 2 * freeSpace), 0, 1));
+        + Math.round(Math.max(0, Tuning.MAX_BLOCK_INTERVAL_MS - minMs) * Math.clamp(load, 0, 1));
   }
 
   private long getMinIntervalMs() {
@@ -150,7 +146,7 @@ final class BlockPacer {
     hasWaited = false;
     readUntilMs = context.getNowMs() + getBlockIntervalMs() / 4;
     builtMsByView.put(block.view(), startMs);
-    lastBatchSize = block.header().batchSize();
+
     isLastBlockSmall = block.getBodyByteCount() < Tuning.SMALL_BLOCK_BYTES;
   }
 
