@@ -111,6 +111,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The node stops when its data directory is full.
+      - alert: CirraneArchiveFailing
+        expr: cirrane_archive_failing > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The archive tier is down, slow or damaged; cirrane status names the cause.
       - alert: CirranePrunedHistoryUnconfirmed
         expr: cirrane_storage_unconfirmed_pruned_blocks > 0
         for: 10m

@@ -27,7 +27,11 @@ record MirrorReporter(MirrorLedger ledger, Sources sources, QueryIndexes indexes
     Epoch epoch = ledger.readState(LedgerState::epoch);
     Optional<ArchiveStatus> archive = ledger.archive().findTierStatus();
     return new ClusterStatus(
-        archive.map(ArchiveStatus::explainFault).orElse("") + explainProgress(isCurrent),
+        archive.map(ArchiveStatus::explainFault).orElse("")
+            + (countDamagedBlocks() == 0
+                ? ""
+                : "Stored blocks are damaged; stop this mirror and delete its index directory. ")
+            + explainProgress(isCurrent),
         NODE_ID,
         isCurrent ? "mirroring" : "catching_up",
         epoch.number(),
@@ -57,6 +61,10 @@ record MirrorReporter(MirrorLedger ledger, Sources sources, QueryIndexes indexes
         && (dueHeight > 0 || height >= sources.getHeight());
   }
 
+  private int countDamagedBlocks() {
+    return ledger.getStorage().getStore().getDamagedBlockCount();
+  }
+
   private long getHeadTimeMs() {
     return ledger.archive().findLatestHead().map(head -> head.header().timestampMs()).orElse(0L);
   }
@@ -73,6 +81,9 @@ record MirrorReporter(MirrorLedger ledger, Sources sources, QueryIndexes indexes
   }
 
   void registerMetrics(MeterRegistry registry) {
+    Gauge.builder("cirrane.storage.damaged.blocks", this::countDamagedBlocks)
+        .description("Unreadable blocks")
+        .register(registry);
     addGauge(
         registry,
         "current",

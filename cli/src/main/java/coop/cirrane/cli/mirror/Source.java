@@ -41,6 +41,10 @@ final class Source implements AutoCloseable {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RECENT_HEAD_AGE = Duration.ofSeconds(1);
   private static final int PROBES_PER_CURRENCY_CHECK = 5;
+
+  /** A replaced source gets no request that could clear its fault. */
+  private static final Duration BLOCK_FAULT_LIFETIME = Duration.ofMinutes(1);
+
   private static final int MAX_FAULT_LENGTH = 300;
   private static final Logger LOG = LoggerFactory.getLogger(Source.class);
 
@@ -68,6 +72,7 @@ final class Source implements AutoCloseable {
   private long dueHeight;
   private @Nullable String headFault = "no answer yet";
   private @Nullable String blockFault;
+  private long blockFaultTimeNs;
   private @Nullable String currencyFault;
   private boolean isCurrencyConfirmed;
   private long currencyCheckHeight;
@@ -95,6 +100,9 @@ final class Source implements AutoCloseable {
    */
   synchronized void startProbe() {
     dueHeight = height;
+    if (System.nanoTime() - blockFaultTimeNs > BLOCK_FAULT_LIFETIME.toNanos()) {
+      blockFault = null;
+    }
     if (!isProbing) {
       isProbing = true;
       // The first answer holds every transition.
@@ -195,6 +203,7 @@ final class Source implements AutoCloseable {
   }
 
   synchronized void setBlockFault(@Nullable String fault) {
+    blockFaultTimeNs = System.nanoTime();
     blockFault = fault == null ? null : logFault(blockFault, fault);
   }
 

@@ -16,6 +16,7 @@ import coop.cirrane.node.TestSupport;
 import coop.cirrane.node.config.ArchiveConfig;
 import coop.cirrane.node.objectstore.S3Server;
 import coop.cirrane.node.runtime.Resources;
+import coop.cirrane.node.storage.LedgerStorage;
 import coop.cirrane.node.storage.RandomLedger;
 import coop.cirrane.node.storage.segment.SegmentFile;
 import java.io.IOException;
@@ -23,11 +24,14 @@ import java.net.URI;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A mirror and the storage commands with a real S3 server. */
 class BucketCommandsTest {
@@ -80,12 +84,16 @@ class BucketCommandsTest {
   }
 
   private TestMirror startMirror(Path dataDirectory) throws IOException {
+    return startMirror(dataDirectory, true);
+  }
+
+  private TestMirror startMirror(Path dataDirectory, boolean hasArchive) throws IOException {
     URI source = resources.add(new StubSource(chain.store(), StubSource.Behavior.HONEST)).getUrl();
     return resources.add(
         new TestMirror(
             genesis,
             dataDirectory,
-            new ArchiveConfig(server.getUrl("tier"), 0, null),
+            hasArchive ? new ArchiveConfig(server.getUrl("tier"), 0, null) : null,
             List.of(source)));
   }
 
@@ -143,6 +151,37 @@ class BucketCommandsTest {
             .get("error")
             .asText()
             .contains("HTTP status 403"));
+  }
+
+  @ParameterizedTest(name = "isArchived={0}")
+  @ValueSource(booleans = {false, true})
+  void fetchesADamagedSegmentAgainAfterItsIndexIsDeleted(boolean isArchived) throws IOException {
+    String name = SegmentFile.formatName(1);
+    Path file =
+        (isArchived ? server.getObjectDirectory("tier") : data.resolve("segments")).resolve(name);
+    if (isArchived) {
+      try (var _ = startMirror(data)) {
+        TestSupport.waitUntil(
+            "the segment has moved", () -> !Files.exists(data.resolve("segments").resolve(name)));
+      }
+    }
+    byte[] bytes = Files.readAllBytes(file);
+    Arrays.fill(bytes, 0, bytes.length / 2, (byte) 0);
+    Files.write(file, bytes);
+    String target = "/v1/proposals/" + oldProposalId + "/receipt";
+    try (TestMirror mirror = startMirror(data, isArchived)) {
+      assertEquals(503, mirror.get(target).statusCode());
+      assertTrue(
+          mirror.getJson("/v1/status").get("explanation").asText().contains("blocks are damaged"));
+    }
+
+    LedgerStorage.deleteDirectory(data.resolve("index"));
+    TestMirror mirror = startMirror(data, isArchived);
+
+    mirror.awaitHeight(41);
+    assertEquals(200, mirror.get(target).statusCode());
+    assertEquals(
+        41, runCommand("audit", "--node", mirror.getUrl()).getJson().get("block_count").asInt());
   }
 
   @Test

@@ -58,6 +58,7 @@ public final class ArchiveTier implements AutoCloseable {
   private final SegmentLog log;
   private final ArchivedSegments archived;
   private final SignatureScheme scheme;
+  private final ArchiveUrl url;
   private final ObjectStore store;
   private final Duration keepPeriod;
   private final RateLimiter byteRate;
@@ -89,8 +90,8 @@ public final class ArchiveTier implements AutoCloseable {
     keepPeriod = config.toKeepPeriod();
     byteRate = RateLimiter.create((double) config.toByteRate());
     temporaryFile = archived.getDirectory().resolve("transfer.tmp");
-    archived.connect(
-        ArchiveUrl.parse(config.url()), store, storage.getStore().getManifest().ledgerId());
+    url = ArchiveUrl.parse(config.url());
+    archived.connect(url, store, storage.getStore().getManifest().ledgerId());
   }
 
   /**
@@ -99,12 +100,16 @@ public final class ArchiveTier implements AutoCloseable {
    */
   public static ArchiveTier open(
       LedgerStorage storage, SignatureScheme scheme, ArchiveConfig config) throws IOException {
-    ArchiveUrl url = ArchiveUrl.parse(config.url());
+    return new ArchiveTier(storage, scheme, config, ArchiveUrl.parse(config.url()).openStore());
+  }
+
+  /** A mount can hang, so this is no part of the start. */
+  private void checkLocation(boolean mayCreate) throws IOException {
     checkArgument(
         !(url instanceof ArchiveUrl.Directory(Path path) && isInDataDirectory(path)),
-        "the archive %s belongs to a data directory; name a directory of its own",
+        "%s belongs to a data directory; name a directory of its own",
         url);
-    return new ArchiveTier(storage, scheme, config, url.openStore());
+    archived.checkMarker(mayCreate);
   }
 
   /** The tier would take a local segment for its own copy, and delete it. */
@@ -129,8 +134,9 @@ public final class ArchiveTier implements AutoCloseable {
       @Nullable ArchiveConfig config,
       MeterRegistry registry)
       throws IOException {
+    ArchivedSegments archived = storage.getStore().getBlocks().getArchived();
+    registerMetrics(archived, registry);
     if (config == null) {
-      ArchivedSegments archived = storage.getStore().getBlocks().getArchived();
       checkArgument(
           archived.listFirstHeights().isEmpty(),
           "segments of this ledger are in the archive that %s names; configure that archive",
@@ -138,7 +144,7 @@ public final class ArchiveTier implements AutoCloseable {
       return () -> {};
     }
     ArchiveTier tier = open(storage, scheme, config);
-    tier.registerMetrics(registry);
+
     var _ =
         tier.thread.scheduleWithFixedDelay(
             () -> tier.runPass(System.currentTimeMillis()),
@@ -148,8 +154,9 @@ public final class ArchiveTier implements AutoCloseable {
     return tier;
   }
 
-  private void registerMetrics(MeterRegistry registry) {
-    Supplier<ArchiveStatus> getStatus = () -> archived.findStatus().orElseThrow();
+  private static void registerMetrics(ArchivedSegments archived, MeterRegistry registry) {
+    Supplier<ArchiveStatus> getStatus =
+        () -> archived.findStatus().orElse(new ArchiveStatus(0, 0, 0, 0, null));
     Gauge.builder("cirrane.archive.failing", () -> getStatus.get().fault() == null ? 0 : 1)
         .description("1 while the archive tier is down, slow or damaged, else 0")
         .register(registry);
@@ -162,7 +169,7 @@ public final class ArchiveTier implements AutoCloseable {
   void runPass(long wallTimeMs) {
     String fault = null;
     try {
-      archived.checkMarker(true);
+      checkLocation(true);
       if (System.nanoTime() - nextScrubTimeNs >= 0) {
         scrubArchive();
         nextScrubTimeNs = System.nanoTime() + SCRUB_INTERVAL.toNanos();
@@ -186,7 +193,7 @@ public final class ArchiveTier implements AutoCloseable {
    * Deletes the local segments that the archive already holds. It writes nothing to the archive.
    */
   public void adoptSegments() throws IOException {
-    archived.checkMarker(false);
+    checkLocation(false);
     moveSegments(Long.MAX_VALUE, false);
   }
 

@@ -26,7 +26,7 @@ import java.util.TreeMap;
 
 /**
  * Stores the counts of chunks of entries. No chunk spans a midnight in UTC, so a period of whole
- * days reads no block. A late ballot changes a decision's counts until its deadline, so a chunk is
+ * days reads no ballot. A late ballot changes a decision's counts until its deadline, so a chunk is
  * watched until then, and counted again after a block has voted near its proposals. One thread
  * counts, and any thread reads.
  *

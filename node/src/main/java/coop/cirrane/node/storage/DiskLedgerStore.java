@@ -507,6 +507,11 @@ public final class DiskLedgerStore implements LedgerStore {
     return oldestReferencedHeight;
   }
 
+  /** Returns the number of blocks whose read has failed, and that are not repaired. */
+  public int getDamagedBlockCount() {
+    return blocks.getDamagedHeights().size();
+  }
+
   void countBallotBlockRead() {
     ballotBlockReadCount.increment();
   }

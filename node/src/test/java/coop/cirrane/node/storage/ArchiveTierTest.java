@@ -192,12 +192,10 @@ class ArchiveTierTest {
             .contains("archive tier"));
     ArchiveConfig ownSegments =
         new ArchiveConfig(storage.getLog().getDirectory().toString(), 0, null);
-    assertTrue(
-        assertThrows(
-                IllegalArgumentException.class,
-                () -> ArchiveTier.open(storage, LEDGER.getNetwork().scheme(), ownSegments))
-            .getMessage()
-            .contains("data directory"));
+    try (ArchiveTier other = ArchiveTier.open(storage, LEDGER.getNetwork().scheme(), ownSegments)) {
+      other.runPass(Long.MAX_VALUE);
+    }
+    assertTrue(getStatus().fault().contains("data directory"));
   }
 
   @Test

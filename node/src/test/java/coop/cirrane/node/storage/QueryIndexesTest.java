@@ -138,7 +138,7 @@ class QueryIndexesTest {
   }
 
   @Test
-  void countsAgainAfterALateBallotAndReadsNoBlockForWholeDays() throws IOException {
+  void countsAgainAfterALateBallotAndReadsNoBallotForWholeDays() throws IOException {
     RandomLedger ledger = RandomLedger.create(1, 0);
     EngineChain chain = ledger.getChain();
     long number =
