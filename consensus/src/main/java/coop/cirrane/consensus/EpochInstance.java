@@ -336,7 +336,7 @@ final class EpochInstance {
         voter.hasRefusedBlockTime()
             || (context.leadsWithin(certificates.getCurrentWindow(), Tuning.UPCOMING_WINDOW_COUNT)
                 && !heartbeats.isBusyLeader()),
-        pacemaker.isViewOverdue() || caster.isMissingWindows(targets));
+        pacemaker.isViewOverdue() || objector.hasObjected() || caster.isMissingWindows(targets));
     context.requestAdvance();
   }
 

@@ -110,6 +110,11 @@ public final class Objector {
     recentBlocks.add(block);
   }
 
+  /** Returns whether this node has objected to the current term. Its link may be the cause. */
+  public boolean hasObjected() {
+    return sentMs != ReplicaContext.NEVER_MS;
+  }
+
   /** Notes that this node has refused a proposal, because too many of its member wait. */
   public void onProposalRefused() {
     refusedMs = context.getNowMs();
@@ -134,7 +139,7 @@ public final class Objector {
     if (omitted.isEmpty()) {
       return;
     }
-    boolean isFirst = sentMs == ReplicaContext.NEVER_MS;
+    boolean isFirst = !hasObjected();
     if (isFirst) {
       context.log(
           "this node objects to the term of "
