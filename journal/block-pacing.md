@@ -132,3 +132,18 @@ Both runs used `8c42b1e2` on one cluster of 600, in this order, with the yieldin
 
 The aim of 45 ms blocks for the CPU time of 75 ms ones is missed. A later step of the first run, with warm code, reached 314 / 461 at 18 blocks/s. The cap is now 70 ms, and a small block
 is followed after a third of it. At 7 proposals/s, with 22 ms after small blocks, 600 machines gave 238 / 370 over about 150 proposals, which misses 300. A handoff there takes about 100 ms.
+
+## An interval that follows the load
+
+With [long terms](leader-terms.md) a leader's code is warm, and its load over the last 2 s is known. On 600 nodes a decision took about 2.5 intervals plus 130 ms, since the ballots on a block
+reach the leader about 100 ms after it, and so miss the next block at 70 ms.
+
+| Option | Verdict |
+| --- | --- |
+| A block as soon as pooled ballots decide a batch | The first trigger is the 67% threshold, so the 80% one waits for a further block. Single records have no such moment |
+| A controller on the followers' load, by the clock probe | Light nodes are the slow ones, and the probe asks heavy ones |
+| **50 ms at 600 nodes, rising to 120 ms as the leader's replica goes from 55% to fully busy** | Chosen. That load includes a follower's work, and needs no message |
+
+The allowance for a notarization rose from 90 to 110 ms. Prompt ones took about 100, so the old value added 10 ms to every interval.
+
+BLS needed no change. In the profile of unanimous votes, certificates took 9% of a follower's replica thread, about 1.5 ms per block, and its signer thread 1.2 ms per block.
