@@ -40,6 +40,9 @@ public final class ProposalPool {
   /** About 16 proposals, by {@link #estimateByteCount}. */
   private static final int MIN_STAGED_BYTES = 12 << 10;
 
+  /** Among few members, a busy one has more than a third of an ordinary load. */
+  private static final double MAX_RATIO_TO_MEAN_MEMBER = 4;
+
   /** Leaves the other half of a body to ballots. */
   private static final int MAX_SELECTED_BYTES = Limits.MAX_BODY_BYTES / 2;
 
@@ -75,6 +78,9 @@ public final class ProposalPool {
   private final OpeningWindow window;
   private final int minMemberShare;
 
+  /** What one member may take of a block, relative to all others together. */
+  private final double maxShareRatio;
+
   /**
    * In the order of the members' turns. The nodes that sent one member's proposals take turns too.
    */
@@ -103,9 +109,11 @@ public final class ProposalPool {
 
   ProposalPool(EpochContext context, BlockTree tree, Runnable onWork) {
     window = new OpeningWindow(tree);
+    int memberCount = context.epoch.snapshot().members().size();
+    maxShareRatio = Math.max(0.5, MAX_RATIO_TO_MEAN_MEMBER / Math.max(1, memberCount - 1));
     minMemberShare =
         Math.clamp(
-            2 * Tuning.MIN_OPENING_WINDOW / context.epoch.snapshot().members().size(),
+            2 * Tuning.MIN_OPENING_WINDOW / memberCount,
             Tuning.MEMBER_PROPOSALS_PER_BLOCK / 2,
             Tuning.MEMBER_PROPOSALS_PER_BLOCK);
     this.context = context;
@@ -319,7 +327,7 @@ public final class ProposalPool {
       int share = stagedSharesByMember.getOrDefault(turn.getKey(), 0);
       int takenCount = staged.size() + selected.size();
       if (Math.max(share, takenCount) >= allowance.spareCount()
-          && share >= Math.max(minMemberShare, (takenCount - share) / 2)) {
+          && share >= Math.max(minMemberShare, (takenCount - share) * maxShareRatio)) {
         servedQueues.put(turn.getKey(), turn.getValue());
         continue;
       }
