@@ -126,10 +126,12 @@ public final class Terms {
     if (window > committedWindow) {
       boolean isAdjacent = window == committedWindow + 1;
       boolean isSameCycle = getCycleStart(window) <= committedWindow;
-      // A leader whose term was renewed can leave the next window without a block.
+      // A leader whose term was renewed can leave the next window without a block. If the plain
+      // draw explains the leader too, it is consumed, since that leader could reuse it for ever.
       boolean isRenewed =
           isSameCycle
               && isRenewalView(committedView)
+              && leaderIndex != drawLeader.applyAsInt(window - continuedCount)
               && leaderIndex
                   == (isAdjacent
                       ? committedLeaderIndex

@@ -58,6 +58,7 @@ public final class DelayInvariant {
   private final List<Expectation> expectations = new ArrayList<>();
   private final Map<Window, List<Statement>> honestProposals = new HashMap<>();
   private Window window = new Window(-1, -1);
+  private long termWindow = -1;
   private boolean isLeaderFaulty;
   private long excusedMs;
   private boolean isStopped;
@@ -222,12 +223,17 @@ public final class DelayInvariant {
   private void followWindows() {
     ReplicaStatus status = cluster.getNewestStatus();
     Window current = new Window(status.epoch(), Views.getWindow(status.view()));
+    Schedule schedule = cluster.getSchedule();
+    long newTermWindow = schedule.getTerms().getTermWindow(current.number());
     if (current.equals(window)) {
+      // A commit shows that a leader with two draws in a row has begun the second.
+      excusedMs += isLeaderFaulty && newTermWindow > termWindow ? FAULTY_WINDOW_MS : 0;
+      termWindow = Math.max(termWindow, newTermWindow);
       return;
     }
+    termWindow = newTermWindow;
     excusedMs += current.epoch() == window.epoch() ? 0 : EPOCH_CHANGE_MS;
     Epoch epoch = invariants.getEpoch(current.epoch());
-    Schedule schedule = cluster.getSchedule();
     for (long number = current.epoch() == window.epoch() ? window.number() + 1 : 0;
         number <= current.number();
         number++) {
