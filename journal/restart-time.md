@@ -26,3 +26,10 @@ time is the sum of the threads. Single runs; equal ones differed by about 1 s.
 | Ignoring the cache's profiles | 16.5 s against 13.8 |
 | Less inlining in C1; higher thresholds | 12.8 and 12.0 s against 12.0 |
 | C1 alone | 12.1 s against 13.8, but the node would stay slow |
+
+## One budget for background work
+
+After its catch-up a node evaluated its policy on 100,000 old proposals, for 3 s of CPU time at the replica's priority. Late pages and the backfill each took another quarter of the core, however busy it was.
+These three now share `BackgroundBudget`: what the process leaves of 80% of its cores, and at least a tenth of one. An open page within 60 s of its opening or its deadline is exempt, since a proposal may be waiting for this node.
+
+Queries and the scrubber stay outside it, at a nice value of 4. A query can be a late receipt, and a scrub is one step of a segment every five minutes.

@@ -40,6 +40,7 @@ import coop.cirrane.node.policy.PolicyDiffRoute;
 import coop.cirrane.node.policy.PolicyEngine;
 import coop.cirrane.node.policy.ReplicaAccess;
 import coop.cirrane.node.policy.VoteGateway;
+import coop.cirrane.node.runtime.BackgroundBudget;
 import coop.cirrane.node.runtime.BlockTimeline;
 import coop.cirrane.node.runtime.LatencyHistograms;
 import coop.cirrane.node.runtime.ListenerList;
@@ -85,6 +86,7 @@ public final class CirraneNode implements AutoCloseable {
   private final KnownKeyScheme knownKeyScheme = new KnownKeyScheme();
   private final SignatureScheme scheme = new CachingSignatureScheme(knownKeyScheme);
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private final BackgroundBudget backgroundBudget = new BackgroundBudget();
   private final CountDownLatch catchUpEnd = new CountDownLatch(1);
   private final SigningService signer;
   private final PrometheusMeterRegistry meterRegistry =
@@ -211,7 +213,7 @@ public final class CirraneNode implements AutoCloseable {
     transport.setKeyChangeListener(this::onPeerKeyChanged);
     SigningHistory history = new SigningHistory(journalRecords);
     new PeerBootstrap(config, scheme, storage, transport, replicaThread)
-        .start(history.isUsable(), services, meterRegistry, this::fail);
+        .start(history.isUsable(), services, backgroundBudget, meterRegistry, this::fail);
     metrics = resources.add(new NodeMetrics(meterRegistry, identity, directory.getRoot()));
     listeners.add(
         new ReplicaEventHandler(
@@ -344,7 +346,7 @@ public final class CirraneNode implements AutoCloseable {
             this::findBlankPositions,
             () -> identity.findIndex(getLedger().getFinalizedState().epoch().snapshot()) >= 0,
             this::fail);
-    return PolicyEngine.open(genesis.ledgerId(), config, clock, access);
+    return PolicyEngine.open(genesis.ledgerId(), config, clock, backgroundBudget, access);
   }
 
   private boolean castChoices(RangeChoices choices) {

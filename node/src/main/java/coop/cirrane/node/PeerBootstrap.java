@@ -3,6 +3,7 @@ package coop.cirrane.node;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.node.config.Addresses;
 import coop.cirrane.node.config.NodeConfig;
+import coop.cirrane.node.runtime.BackgroundBudget;
 import coop.cirrane.node.runtime.ReplicaThread;
 import coop.cirrane.node.runtime.Resources;
 import coop.cirrane.node.storage.LedgerStorage;
@@ -28,6 +29,7 @@ record PeerBootstrap(
   void start(
       boolean hasUsableJournal,
       Resources services,
+      BackgroundBudget budget,
       MeterRegistry meterRegistry,
       Consumer<Throwable> onFailure)
       throws IOException {
@@ -55,7 +57,7 @@ record PeerBootstrap(
             !hasUsableJournal || !bootstrapPeerIds.isEmpty(), transport::hasOpenSocket)) {
       replicaThread.execute(this::connectPeers);
     }
-    sync.startBackfill(storage.getStore()::backfill, meterRegistry, onFailure);
+    sync.startBackfill(storage.getStore()::backfill, budget, meterRegistry, onFailure);
   }
 
   private void connectPeers() {

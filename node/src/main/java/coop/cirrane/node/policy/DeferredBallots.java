@@ -27,6 +27,9 @@ final class DeferredBallots {
   /** An older page is part of a backlog, which is evaluated between the tasks of new ones. */
   private static final long MAX_FRESH_AGE_MS = 10_000;
 
+  /** An open page that is further from its opening and from its deadline is background work. */
+  static final long URGENT_INTERVAL_MS = 60_000;
+
   private static final long UNREADABLE_RETRY_MS = 5_000;
 
   /** From this many decided positions that wait for this node, further pages are postponed. */
@@ -47,6 +50,7 @@ final class DeferredBallots {
   private final WebhookRequest.Origin origin;
   private final RuleFailures ruleFailures;
   private final Queue<AwaitingPage> backlog = new ArrayDeque<>();
+  private final Queue<AwaitingPage> oldBacklog = new ArrayDeque<>();
   private final SequencedSet<AwaitingPage> lateBacklog = new LinkedHashSet<>();
   private RuleSet rules;
   private Optional<WebhookDispatcher> webhook;
@@ -55,7 +59,7 @@ final class DeferredBallots {
   private final Queue<AwaitingPage> stalePages = new ArrayDeque<>();
 
   private boolean isBacklogScheduled;
-  private boolean isLateBacklogScheduled;
+  private boolean isBackgroundScheduled;
 
   DeferredBallots(
       PolicyThread thread,
@@ -174,32 +178,40 @@ final class DeferredBallots {
   }
 
   private void addToBacklog(AwaitingPage page) {
-    if (page.openCount > 0) {
+    long timeMs = ledger.getTimeMs();
+    if (page.openCount > 0
+        && Math.min(timeMs - page.openedMs, page.lastDeadlineMs - timeMs) <= URGENT_INTERVAL_MS) {
       backlog.add(page);
       scheduleBacklog();
-    } else {
-      lateBacklog.add(page);
-      if (!isLateBacklogScheduled) {
-        isLateBacklogScheduled = true;
-        thread.execute(this::evaluateLatePage);
-      }
+      return;
+    }
+    (page.openCount > 0 ? oldBacklog : lateBacklog).add(page);
+    if (!isBackgroundScheduled) {
+      isBackgroundScheduled = true;
+      thread.execute(this::evaluateBackgroundPage);
     }
   }
 
-  /** Decided pages wait for the open ones, and then take a bounded share of the time. */
-  private void evaluateLatePage() {
-    isLateBacklogScheduled = !lateBacklog.isEmpty();
-    if (!isLateBacklogScheduled) {
+  /** Old pages wait for the urgent ones, and decided pages for all that are open. */
+  private void evaluateBackgroundPage() {
+    isBackgroundScheduled = !oldBacklog.isEmpty() || !lateBacklog.isEmpty();
+    if (!isBackgroundScheduled) {
       return;
     }
-    long startMs = thread.getElapsedMs();
-    int positionCount = POSITIONS_PER_PAGE;
+    long delayMs = POSITIONS_PER_PAGE / LATE_POSITIONS_PER_MS;
     if (!isBacklogScheduled) {
-      AwaitingPage page = lateBacklog.removeFirst();
-      positionCount += page.countState(State.RULES);
-      evaluateOldPage(page, state -> state == State.RULES);
+      boolean isLate = oldBacklog.isEmpty();
+      AwaitingPage page = isLate ? lateBacklog.removeFirst() : oldBacklog.remove();
+      long paceMs = isLate ? delayMs + page.countState(State.RULES) / LATE_POSITIONS_PER_MS : 0;
+      long pauseMs =
+          thread.runBackgroundStep(() -> evaluateOldPage(page, state -> state == State.RULES));
+      delayMs = Math.max(paceMs, pauseMs);
     }
-    thread.scheduleNextStep(this::evaluateLatePage, startMs, positionCount / LATE_POSITIONS_PER_MS);
+    if (delayMs == 0) {
+      thread.execute(this::evaluateBackgroundPage);
+    } else {
+      thread.schedule(this::evaluateBackgroundPage, delayMs);
+    }
   }
 
   private void scheduleBacklog() {

@@ -15,6 +15,7 @@ import coop.cirrane.ledger.page.PageView;
 import coop.cirrane.node.config.NodeConfig;
 import coop.cirrane.node.policy.rules.PolicyWatcher;
 import coop.cirrane.node.policy.rules.RuleSet;
+import coop.cirrane.node.runtime.BackgroundBudget;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -68,10 +69,14 @@ public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoClos
    * error: it leaves every ballot to the operator.
    */
   public static PolicyEngine open(
-      Digest ledgerId, NodeConfig config, InstantSource clock, ReplicaAccess replica)
+      Digest ledgerId,
+      NodeConfig config,
+      InstantSource clock,
+      BackgroundBudget budget,
+      ReplicaAccess replica)
       throws IOException {
     return new PolicyEngine(
-        PolicyThread.start(clock, replica.onFailure()),
+        PolicyThread.start(clock, budget, replica.onFailure()),
         new WebhookRequest.Origin(ledgerId, config.nodeId()),
         Optional.ofNullable(config.policy().file()),
         config.dataDirectory(),

@@ -2,6 +2,7 @@ package coop.cirrane.node.policy;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import coop.cirrane.node.runtime.BackgroundBudget;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -14,22 +15,13 @@ import java.util.function.Consumer;
 
 /** The thread that owns the deferred ballots, with its clock. Tests replace both. */
 interface PolicyThread extends Executor {
-  /** Limits a background job to a quarter of the thread's time. */
-  int BACKGROUND_PAUSE_FACTOR = 3;
-
-  /** A longer step has included a pause of the process. */
-  long MAX_BACKGROUND_PAUSE_MS = 3_000;
-
   /**
    * Runs {@code task} on this thread after {@code delayMs}. Thread-safe, as is {@link #execute}.
    */
   void schedule(Runnable task, long delayMs);
 
-  /** Runs the next step of a background job, whose current step began at {@code startMs}. */
-  default void scheduleNextStep(Runnable step, long startMs, long minDelayMs) {
-    long pauseMs = BACKGROUND_PAUSE_FACTOR * (getElapsedMs() - startMs);
-    schedule(step, Math.clamp(pauseMs, minDelayMs, MAX_BACKGROUND_PAUSE_MS));
-  }
+  /** Runs a step of a background job, and returns the milliseconds that the next one must wait. */
+  long runBackgroundStep(Runnable step);
 
   /** Returns monotonic milliseconds. */
   long getElapsedMs();
@@ -47,7 +39,8 @@ interface PolicyThread extends Executor {
    * Starts a thread that reports an exception of a task to {@code onFailure}. It is the event loop
    * too, so that a request and its response pass through no other thread.
    */
-  static PolicyThread start(InstantSource clock, Consumer<Throwable> onFailure) {
+  static PolicyThread start(
+      InstantSource clock, BackgroundBudget budget, Consumer<Throwable> onFailure) {
     EventLoop loop = createEventLoop();
     return new PolicyThread() {
       private volatile boolean isClosed;
@@ -65,6 +58,11 @@ interface PolicyThread extends Executor {
         } catch (RejectedExecutionException e) {
           checkState(isClosed, "the policy thread refuses a task: %s", e);
         }
+      }
+
+      @Override
+      public long runBackgroundStep(Runnable step) {
+        return budget.runStep(step).toMillis();
       }
 
       private void runTask(Runnable task) {

@@ -3,12 +3,14 @@ package coop.cirrane.node.sync;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.ledger.checkpoint.HistoryBackfill;
+import coop.cirrane.node.runtime.BackgroundBudget;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -19,14 +21,13 @@ import org.slf4j.LoggerFactory;
  * stopSignal} opens. The thread is never interrupted, because that would close the store's files.
  */
 record BackfillTask(
-    HistoryBackfill backfill, SyncClient client, PeerChooser peers, CountDownLatch stopSignal)
+    HistoryBackfill backfill,
+    SyncClient client,
+    PeerChooser peers,
+    BackgroundBudget budget,
+    CountDownLatch stopSignal)
     implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(BackfillTask.class);
-
-  /**
-   * The task sleeps this many times as long as it works, so it takes at most a quarter of a core.
-   */
-  private static final int SLEEP_FACTOR = 3;
 
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
   private static final int MAX_RETRY_DOUBLINGS = 8;
@@ -53,15 +54,15 @@ record BackfillTask(
             backfill.countMissingHeaders(),
             failureCount);
       }
-      Optional<Duration> workTime =
+      Optional<Duration> pause =
           backfill.countMissingHeaders() > 0 ? fetchHeaders(peerId) : fetchSegment(peerId);
-      if (workTime.isEmpty() || ++requestCount % REQUESTS_PER_DRAW == 0) {
+      if (pause.isEmpty() || ++requestCount % REQUESTS_PER_DRAW == 0) {
         peerId = drawPeerId();
       }
-      failureCount = workTime.isPresent() ? 0 : failureCount + 1;
+      failureCount = pause.isPresent() ? 0 : failureCount + 1;
       delay =
-          workTime.isPresent()
-              ? workTime.get().multipliedBy(SLEEP_FACTOR)
+          pause.isPresent()
+              ? pause.get()
               : MIN_RETRY_DELAY.multipliedBy(1L << Math.min(failureCount, MAX_RETRY_DOUBLINGS));
     }
     LOG.info("the history is complete up to height {}", backfill.getEndHeight());
@@ -94,7 +95,8 @@ record BackfillTask(
   }
 
   /**
-   * Returns the time that {@code applyContent} took, or empty if the peer delivered nothing valid.
+   * Returns the pause that must follow {@code applyContent}, or empty if the peer delivered nothing
+   * valid.
    */
   private <R extends SyncMessage.Response, C> Optional<Duration> fetchAndApply(
       String peerId,
@@ -107,11 +109,12 @@ record BackfillTask(
     if (content.isEmpty()) {
       return Optional.empty();
     }
-    long startTimeNs = System.nanoTime();
-    if (!applyContent.test(content.get())) {
+    AtomicBoolean isValid = new AtomicBoolean();
+    Duration pause = budget.runStep(() -> isValid.set(applyContent.test(content.get())));
+    if (!isValid.get()) {
       LOG.warn("peer {} sent a false response to {}", peerId, request);
       return Optional.empty();
     }
-    return Optional.of(Duration.ofNanos(System.nanoTime() - startTimeNs));
+    return Optional.of(pause);
   }
 }

@@ -14,6 +14,7 @@ import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.checkpoint.HistoryBackfill;
 import coop.cirrane.ledger.execution.StateMachine;
 import coop.cirrane.node.rpc.PendingRequests;
+import coop.cirrane.node.runtime.BackgroundBudget;
 import coop.cirrane.node.transport.PeerTransport;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -162,6 +163,7 @@ public final class LedgerSync implements AutoCloseable {
   /** Starts or resumes the backfill of the blocks that a checkpoint skipped, if there are any. */
   public void startBackfill(
       BiConsumer<ExecutedBlock, Optional<Head>> storeBlock,
+      BackgroundBudget budget,
       MeterRegistry registry,
       Consumer<Throwable> onFailure) {
     Optional<HistoryBackfill> backfill = HistoryBackfill.open(ledger, storeBlock);
@@ -176,7 +178,7 @@ public final class LedgerSync implements AutoCloseable {
               .name("sync-backfill")
               .daemon()
               .uncaughtExceptionHandler((_, failure) -> onFailure.accept(failure))
-              .start(new BackfillTask(backfill.get(), client, peers, stopSignal));
+              .start(new BackfillTask(backfill.get(), client, peers, budget, stopSignal));
     }
   }
 

@@ -319,6 +319,23 @@ class PolicyEngineTest {
   }
 
   @Test
+  void onlyOldOpenPagesWaitForTheBackgroundBudget() throws IOException {
+    Lists.partition(fixture.createProposals(3), 1).forEach(fixture::commitPage);
+    fixture.chain.advanceTime(DeferredBallots.URGENT_INTERVAL_MS + 1);
+    Lists.partition(fixture.createProposals(4), 1).forEach(fixture::commitPage);
+    fixture.chain.advanceTime(30_000);
+    fixture.commitEmptyBlock();
+    Files.writeString(fixture.policyFile, APPROVE_ALL);
+    fixture.backgroundPauseMs = 1_000;
+    fixture.restart();
+
+    fixture.advanceTime(100);
+    assertEquals(4 + 1, fixture.ballots.size());
+    fixture.advanceTime(2_000);
+    assertEquals(4 + 3, fixture.ballots.size());
+  }
+
+  @Test
   void backlogCostsOtherWorkNoBlockRead() throws IOException {
     List<SignedProposal> backlog = fixture.createProposals(2_000);
     Lists.partition(backlog, 10).forEach(fixture::commitPage);

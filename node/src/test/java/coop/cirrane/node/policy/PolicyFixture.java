@@ -533,6 +533,9 @@ final class PolicyFixture implements AutoCloseable {
     assertEquals(List.of(), failures);
   }
 
+  /** The background budget grants a quarter of the time, less this pause after each step. */
+  long backgroundPauseMs;
+
   private final class TestThread implements PolicyThread {
     private final EventLoop loop = PolicyThread.createEventLoop();
     private volatile boolean isClosed;
@@ -554,6 +557,13 @@ final class PolicyFixture implements AutoCloseable {
     @Override
     public void schedule(Runnable task, long delayMs) {
       timers.add(new Timer(elapsedMs + delayMs, sequence++, task));
+    }
+
+    @Override
+    public long runBackgroundStep(Runnable step) {
+      long startMs = elapsedMs;
+      step.run();
+      return 3 * (elapsedMs - startMs) + backgroundPauseMs;
     }
 
     @Override

@@ -34,6 +34,7 @@ import coop.cirrane.ledger.checkpoint.CheckpointOffer;
 import coop.cirrane.ledger.checkpoint.RowRequest;
 import coop.cirrane.ledger.execution.StateMachine;
 import coop.cirrane.node.TestSupport;
+import coop.cirrane.node.runtime.BackgroundBudget;
 import coop.cirrane.node.runtime.Resources;
 import coop.cirrane.node.storage.LedgerStorage;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -229,7 +230,11 @@ class LedgerSyncTest {
     restartNode();
     assertTrue(sync.fetchCheckpointIfBehind(PROBE_TIMEOUT));
 
-    sync.startBackfill(storage.getStore()::backfill, new SimpleMeterRegistry(), failures::add);
+    sync.startBackfill(
+        storage.getStore()::backfill,
+        new BackgroundBudget(),
+        new SimpleMeterRegistry(),
+        failures::add);
     TestSupport.waitUntil("the backfill", () -> storage.getStore().getContiguousHeight() == 100);
   }
 
@@ -318,7 +323,11 @@ class LedgerSyncTest {
     restartNode();
     assertTrue(sync.fetchCheckpointIfBehind(PROBE_TIMEOUT));
 
-    sync.startBackfill(storage.getStore()::backfill, new SimpleMeterRegistry(), failures::add);
+    sync.startBackfill(
+        storage.getStore()::backfill,
+        new BackgroundBudget(),
+        new SimpleMeterRegistry(),
+        failures::add);
     TestSupport.waitUntil(
         "the backfill",
         () -> storage.getStore().getContiguousHeight() == 100 || !failures.isEmpty());
@@ -359,7 +368,8 @@ class LedgerSyncTest {
                       : body));
     }
     SimpleMeterRegistry registry = new SimpleMeterRegistry();
-    sync.startBackfill(storage.getStore()::backfill, registry, failures::add);
+    sync.startBackfill(
+        storage.getStore()::backfill, new BackgroundBudget(), registry, failures::add);
     TestSupport.waitUntil(
         "the backfill", () -> registry.get("cirrane.sync.missing.blocks").gauge().value() == 0);
     restartNode();
@@ -499,7 +509,11 @@ class LedgerSyncTest {
     restartNode();
     assertTrue(sync.fetchCheckpointIfBehind(PROBE_TIMEOUT));
 
-    sync.startBackfill(storage.getStore()::backfill, new SimpleMeterRegistry(), failures::add);
+    sync.startBackfill(
+        storage.getStore()::backfill,
+        new BackgroundBudget(),
+        new SimpleMeterRegistry(),
+        failures::add);
     for (long height = 0;
         height < served.getState().height();
         height = storage.getStore().getContiguousHeight()) {
