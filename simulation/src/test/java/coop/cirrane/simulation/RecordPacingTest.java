@@ -1,6 +1,7 @@
 package coop.cirrane.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Lists;
@@ -70,6 +71,44 @@ class RecordPacingTest extends CastingClusterTest {
 
     assertEquals(1, castChoices(lightNode, proposals));
     assertEquals(1, castChoices(lightNode, expiring));
+  }
+
+  @Test
+  void atAHighRateFewLateChoicesWaitToo() {
+    List<SignedProposal> proposals = openPages(3, GROUP_SIZE, LIFETIME);
+    List<SignedProposal> decided = openPages(1, 2, LIFETIME);
+    cluster.getNode(5).castChoices(decided, Choice.YES);
+    decided.forEach(proposal -> assertOutcome(Outcome.PASSED, proposal));
+    advanceSeconds(1);
+
+    SimulatedNode node = cluster.getNode(4);
+    assertEquals(1, castChoices(node, proposals));
+    int initialCount = node.getProcess().getSignedRecordCount();
+    for (SignedProposal proposal : decided) {
+      node.castChoice(proposal, Choice.YES);
+      cluster.advanceTime(Duration.ofMillis(10));
+    }
+    assertEquals(initialCount + 1, node.getProcess().getSignedRecordCount());
+    assertRecorded(Choice.YES, node, decided);
+  }
+
+  /** As a late record on cold pages, it would exceed the budget of every block. */
+  @Test
+  void aRecordOnManyHotPagesIsSplitOnceTheyAreCold() {
+    List<SignedProposal> proposals = openPages(360, 1, LIFETIME);
+    dropRecords(lightNode);
+    cluster.getNode(6).castChoices(proposals, Choice.NO);
+    assertRecorded(Choice.NO, cluster.getNode(6), proposals);
+    advanceSeconds(1);
+    assertEquals(1, castChoices(lightNode, proposals));
+
+    cluster.getNode(5).castChoices(proposals, Choice.YES);
+    assertOutcome(Outcome.PASSED, proposals.getLast());
+    setChoice(Choice.YES, 4, 5, 6);
+    openPages(100, 1, LIFETIME);
+    assertFalse(getPage(lightNode, proposals.getLast()).isHot());
+    cluster.getNetwork().heal();
+    assertRecorded(Choice.YES, lightNode, proposals);
   }
 
   @Test

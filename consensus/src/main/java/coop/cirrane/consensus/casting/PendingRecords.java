@@ -11,6 +11,8 @@ import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.ledger.engine.EngineState;
+import coop.cirrane.ledger.engine.RecordAssessment;
+import coop.cirrane.ledger.engine.RecordBudget;
 import coop.cirrane.ledger.engine.RecordRefusal;
 import coop.cirrane.ledger.engine.TokenBucket;
 import java.util.ArrayList;
@@ -209,7 +211,14 @@ final class PendingRecords {
           || (!isOverdue && (isLagging || !targets.hasLeaderAfter(record.sentWindow)))) {
         continue;
       }
-      RecordRefusal refusal = epoch.getTipState().checkRecord(signed.record(), 0).orElse(null);
+      RecordAssessment assessment = epoch.getTipState().assessRecord(signed.record(), 0);
+      RecordRefusal refusal =
+          assessment
+              .refusal()
+              .orElse(
+                  assessment.coldLoad() > RecordBudget.MAX_SAFE_LOAD
+                      ? RecordRefusal.TOO_LARGE
+                      : null);
       if (refusal == null) {
         if (!isLagging) {
           checkArrival(record, targets);
@@ -219,7 +228,7 @@ final class PendingRecords {
             .add(signed);
         record.markSent(epoch, targets);
       } else if (refusal != RecordRefusal.NOTHING_NEW) {
-        releaseRecord(epoch, record); // Its anchor is abandoned, fenced or removed.
+        releaseRecord(epoch, record); // Its anchor is void, or its pages have become cold.
       }
     }
     if (isLagging) {

@@ -7,6 +7,7 @@ import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.ledger.engine.TokenBucket;
 import coop.cirrane.ledger.page.PageView;
 import java.util.Arrays;
+import java.util.SequencedSet;
 import java.util.stream.IntStream;
 
 /**
@@ -25,8 +26,10 @@ final class RecordPacer {
   /** Late records with this many ballots show a high rate, at which none is aggregated. */
   private static final int MIN_PACED_LATE_BALLOT_COUNT = 64;
 
-  /** Makes all nodes together sign 500 such records a second. */
-  private static final int LATE_PAUSE_MS_PER_NODE = 2;
+  /** Makes all nodes together sign 250 late records a second, before the cap. */
+  private static final long LATE_PAUSE_MS_PER_NODE = 4;
+
+  private static final long MAX_LATE_PAUSE_MS = 2_000;
 
   /** Above 1, so that two nodes that decide a proposal together both end their pauses. */
   private static final int DECIDING_WEIGHT_FACTOR = 2;
@@ -37,44 +40,65 @@ final class RecordPacer {
   /** Bounds the search for an urgent choice. A longer queue is a backlog. */
   private static final int MAX_SEARCHED_PAGE_COUNT = 128;
 
+  /** The state of one bucket. */
+  private static final class Pace {
+    long pauseEndMs = ReplicaContext.NEVER_MS;
+
+    /** What the records have held since the queue was last empty. */
+    long ballotCount;
+
+    /** The {@link OwnChoices#getEnqueueCount} that {@link #isUrgent} describes. */
+    long searchedCount = -1;
+
+    boolean isUrgent;
+  }
+
   private final OwnChoices choices;
-  private final long[] pauseEndsMs = new long[TokenBucket.values().length];
+  private final Pace[] paces = new Pace[TokenBucket.values().length];
 
   private long promptPauseEpoch = -1;
   private long promptPauseMs;
 
-  /** The {@link OwnChoices#getEnqueueCount} that {@link #isUrgent} describes. */
-  private long searchedCount = -1;
-
-  private boolean isUrgent;
-
   RecordPacer(OwnChoices choices) {
     this.choices = choices;
-    Arrays.fill(pauseEndsMs, ReplicaContext.NEVER_MS);
+    Arrays.setAll(paces, _ -> new Pace());
   }
 
   /** Returns a value up to 0 if no pause runs. */
   long getRemainingPauseMs(EpochContext context, TokenBucket bucket) {
-    return pauseEndsMs[bucket.ordinal()] - context.getNowMs();
+    return paces[bucket.ordinal()].pauseEndMs - context.getNowMs();
   }
 
-  /** Follows a record that has emptied its queue. A small one shows a rate that needs no pause. */
-  void startPause(CastingEpoch epoch, TokenBucket bucket, int ballotCount) {
-    EpochContext context = epoch.context();
-    long pauseMs =
-        switch (bucket) {
-          case PROMPT ->
-              ballotCount > RecordSigner.MAX_AGGREGATED_BALLOT_COUNT
-                  ? getPromptPauseMs(context)
-                  : 0;
-          case BACKLOG -> 0;
-          case LATE ->
-              ballotCount >= MIN_PACED_LATE_BALLOT_COUNT
-                  ? (long) LATE_PAUSE_MS_PER_NODE * context.getNodeCount()
-                  : 0;
-        };
-    pauseEndsMs[bucket.ordinal()] =
-        context.getNowMs() + Math.max(pauseMs, epoch.isLagging() ? LAGGING_PAUSE_MS : 0);
+  /**
+   * The record that empties its queue starts a pause, unless the queue held so few ballots that the
+   * rate needs none.
+   */
+  void onRecord(CastingEpoch epoch, TokenBucket bucket, int recordBallotCount) {
+    Pace pace = paces[bucket.ordinal()];
+    pace.ballotCount += recordBallotCount;
+    if (choices.getQueue(bucket).isEmpty()) {
+      long pauseMs = computePauseMs(epoch.context(), bucket, pace.ballotCount);
+      pace.ballotCount = 0;
+      if (pauseMs > 0 || epoch.isLagging()) {
+        pace.pauseEndMs =
+            epoch.context().getNowMs()
+                + Math.max(pauseMs, epoch.isLagging() ? LAGGING_PAUSE_MS : 0);
+      }
+    }
+  }
+
+  /** Prompt records take most late choices along, so their pauses also show a high rate. */
+  private long computePauseMs(EpochContext context, TokenBucket bucket, long ballotCount) {
+    return switch (bucket) {
+      case PROMPT ->
+          ballotCount > RecordSigner.MAX_AGGREGATED_BALLOT_COUNT ? getPromptPauseMs(context) : 0;
+      case BACKLOG -> 0;
+      case LATE ->
+          ballotCount >= MIN_PACED_LATE_BALLOT_COUNT
+                  || getRemainingPauseMs(context, TokenBucket.PROMPT) > -MAX_LATE_PAUSE_MS
+              ? Math.min(MAX_LATE_PAUSE_MS, LATE_PAUSE_MS_PER_NODE * context.getNodeCount())
+              : 0;
+    };
   }
 
   /** Rates in proportion to the square roots of the weights minimize the mean wait by weight. */
@@ -92,16 +116,19 @@ final class RecordPacer {
     return promptPauseMs;
   }
 
-  /** Returns whether an unsigned choice on an open proposal must not wait for the pause to end. */
-  boolean hasUrgentChoice(CastingEpoch epoch, EngineState tip) {
-    if (searchedCount != choices.getEnqueueCount()) {
-      searchedCount = choices.getEnqueueCount();
-      isUrgent =
-          choices.getQueue(TokenBucket.PROMPT).reversed().stream()
-              .limit(MAX_SEARCHED_PAGE_COUNT)
-              .anyMatch(page -> page.isFinal && hasUrgentChoice(epoch, tip, page));
+  /** Returns whether an unsigned choice in the bucket's queue must not wait for the pause's end. */
+  boolean hasUrgentChoice(CastingEpoch epoch, EngineState tip, TokenBucket bucket) {
+    Pace pace = paces[bucket.ordinal()];
+    if (pace.searchedCount != choices.getEnqueueCount()) {
+      pace.searchedCount = choices.getEnqueueCount();
+      SequencedSet<PageChoices> queue = choices.getQueue(bucket);
+      pace.isUrgent =
+          (bucket == TokenBucket.LATE ? queue : queue.reversed())
+              .stream()
+                  .limit(MAX_SEARCHED_PAGE_COUNT)
+                  .anyMatch(page -> page.isFinal && hasUrgentChoice(epoch, tip, page));
     }
-    return isUrgent;
+    return pace.isUrgent;
   }
 
   /**
@@ -117,9 +144,9 @@ final class RecordPacer {
         && page.hasUnsignedChoice(
             position -> {
               long yesWeight = page.getChoice(position) == Choice.YES ? weight : 0;
-              return view.isOpen(position)
-                  && (view.layout().getDeadlineMs(position) < nearDeadlineMs
-                      || finalized.isDecidable(
+              return view.layout().getDeadlineMs(position) < nearDeadlineMs
+                  || (view.isOpen(position)
+                      && finalized.isDecidable(
                           page.firstNumber + position, yesWeight, weight - yesWeight));
             });
   }

@@ -141,9 +141,9 @@ final class RecordSigner {
       scheduleWakeUp(epoch.context(), pauseMs);
     }
     return isDue
-        || (bucket == TokenBucket.PROMPT
+        || (bucket != TokenBucket.BACKLOG
             && !epoch.isLagging()
-            && pacer.hasUrgentChoice(epoch, tip)
+            && pacer.hasUrgentChoice(epoch, tip, bucket)
             && records.isWindowOpen(bucket, Window.MERGED, windowSize + 1, tip));
   }
 
@@ -196,7 +196,8 @@ final class RecordSigner {
       PageChoices page = queue.iterator().next();
       PageView view = page.findView(tip).orElse(null);
       int pageLoad = view == null ? 0 : view.layout().getLoad(context.getNodeCount());
-      if (load + pageLoad > RecordBudget.MAX_SAFE_LOAD
+      boolean isAllHot = coldLoad == 0 && (view == null || view.isHot());
+      if (load + pageLoad > (isAllHot ? RecordBudget.MAX_HOT_LOAD : RecordBudget.MAX_SAFE_LOAD)
           || wordCount + page.getWordCount() > MAX_WORD_COUNT
           || (!pages.isEmpty() && !isWithinSpan(pages.getFirst(), page))) {
         break;
@@ -224,8 +225,8 @@ final class RecordSigner {
     }
     pages.sort(Comparator.comparingLong(page -> page.firstNumber));
     RangeChoices unsigned = collectUnsignedChoices(pages);
-    if (queue.isEmpty() && (pages.getFirst().isFinal || epoch.isLagging())) {
-      pacer.startPause(epoch, bucket, unsigned.countBallots());
+    if (pages.getFirst().isFinal || epoch.isLagging()) {
+      pacer.onRecord(epoch, bucket, unsigned.countBallots());
     }
     boolean isAggregated = allowsAggregate && isAggregateLikely(context, unsigned, pages);
     Window window =

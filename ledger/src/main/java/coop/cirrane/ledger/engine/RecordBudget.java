@@ -13,10 +13,13 @@ public final class RecordBudget {
    */
   public static final int MAX_SAFE_LOAD = 5 << 19;
 
+  /** Any greater load up to this one fits while the cold pages among them have the safe load. */
+  public static final int MAX_HOT_LOAD = 8 << 20;
+
   /** The limits of the records that add a ballot on an open proposal, or an offense. */
   static final Use OPEN_LIMITS = new Use(5 << 18, 3_072, 24 << 20, 8 << 20);
 
-  static final Use LATE_LIMITS = new Use(1 << 19, 1_024, 8 << 20, MAX_SAFE_LOAD);
+  static final Use LATE_LIMITS = new Use(1 << 19, 1_024, MAX_HOT_LOAD, MAX_SAFE_LOAD);
 
   static final long MAX_COST = OPEN_LIMITS.cost + LATE_LIMITS.cost;
 
