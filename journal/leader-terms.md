@@ -71,6 +71,8 @@ half at best.
 - **Every commit renewed the term.** A leader that proposed empty blocks then kept an idle cluster writing. The simulator found that.
 - **A block in a renewal view, followed by one of the same leader, counted as a continuation.** A leader with two draws in a row whose last views were notarized but not finalized then got
   the second draw again and again, and halted all inputs (seed 11027967). We had seen the ambiguity, and wrongly thought that it allowed one repeat. The draw is now consumed whenever it explains the leader.
+- **Two ways to keep a node from objecting**, found by reading. A node stayed silent while it held the leader's nullify vote, which a leader could send to it alone in every window. And a
+  fence, which is repeated each second, never became old enough.
 - **A successor's parts were accepted at any time.** It could occupy the views into which the term was continued. Nodes now take them once the term is ending.
 - **A node that jumped ahead by a notarization** took itself for the leader, by the plain draw, and nullified. It now waits for a block of the term.
 - **Ending a contested term by time alone** put its end into the last 8 views at 45 ms per block. The simulated gap was 85 to 113 ms, against at most 80.

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import coop.cirrane.consensus.Replica;
+import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Schedule;
@@ -16,7 +17,9 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
+import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.byzantine.StallingLeader;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.CostModel;
@@ -123,9 +126,11 @@ class LeaderTermTest extends ClusterTest {
     assertTrue(gapMs < 500, "no block for " + gapMs + " ms");
   }
 
-  @ParameterizedTest(name = "usesRelays={0}, maxDelayMs={1}")
-  @CsvSource({"false, 2200", "true, 2500"})
-  void oneNodeEndsALongTermThatOmitsItsProposal(boolean usesRelays, int maxDelayMs) {
+  /** With {@code feignsHandover}, the leader sends only that node a nullify vote in each window. */
+  @ParameterizedTest(name = "usesRelays={0}, feignsHandover={1}")
+  @CsvSource({"false, false, 2200", "true, false, 2500", "true, true, 2500"})
+  void oneNodeEndsALongTermThatOmitsItsProposal(
+      boolean usesRelays, boolean feignsHandover, int maxDelayMs) {
     Behavior censor =
         new Behavior() {
           @Override
@@ -149,10 +154,48 @@ class LeaderTermTest extends ClusterTest {
 
     cluster.getNode(8).execute(replica -> replica.submitProposal(proposal));
 
-    submitUntil(() -> client.findOutcome(proposal).isPresent());
+    Adversary adversary = new Adversary(cluster.getNode(0).getProcess());
+    submitUntil(
+        () -> {
+          if (feignsHandover) {
+            long lastView = Views.getLastView(Views.getWindow(getView()) + 1);
+            adversary
+                .process()
+                .transmit(List.of("n0008"), adversary.signVote(Statement.createNullify(lastView)));
+          }
+          return client.findOutcome(proposal).isPresent();
+        });
     assertOutcome(Outcome.PASSED, proposal);
     long delayMs = cluster.getWallTimeMs() - startMs;
     assertTrue(delayMs <= maxDelayMs, "the proposal took " + delayMs + " ms");
+  }
+
+  @Test
+  void aRestartedNodeEndsATermThatOmitsItsFence() {
+    boolean[] isActive = {false};
+    Behavior censor =
+        new Behavior() {
+          @Override
+          public void receive(NodeProcess process, String peerId, Message message) {
+            if (!isActive[0]
+                || !(peerId.equals("n0008") || message instanceof Message.InputEscalation)) {
+              process.deliver(peerId, message);
+            }
+          }
+        };
+    start(createOptions(1, 9).setBehavior(0, censor));
+    rotateLeaderUntil(leader -> !leader.isHonest() && !isNextLeader(leader));
+    submitForWindows(2);
+    isActive[0] = true;
+    SimulatedNode node = cluster.getNode(8);
+    node.crash();
+    long startMs = cluster.getWallTimeMs();
+
+    node.start();
+
+    submitUntil(() -> node.getStatus().phase() == ReplicaStatus.Phase.READY);
+    long delayMs = cluster.getWallTimeMs() - startMs;
+    assertTrue(delayMs < 5_000, "the node was ready after " + delayMs + " ms");
   }
 
   @Test

@@ -154,7 +154,10 @@ public final class Outbox {
 
   /** Requires this node's own fence, signed with its current key. */
   void addFence(Fence ownFence) {
-    fence = accept(ownFence);
+    // A repetition keeps its age, so that this node objects to a leader that omits the fence.
+    if (fence == null || !fence.item().equals(ownFence)) {
+      fence = accept(ownFence);
+    }
     getRouter().submitToLeaders(-1, Inputs.ofFence(ownFence));
   }
 

@@ -51,6 +51,7 @@ public final class Objector {
   private final BitSet objectors = new BitSet();
   private long firstReceivedMs;
   private long sentMs;
+  private long endingMs;
   private boolean isLeaderInformed;
 
   /** The notarized view at {@link #sampleMs}. Inputs are judged once the tip has reached it. */
@@ -58,6 +59,7 @@ public final class Objector {
 
   private long sampleMs = ReplicaContext.NEVER_MS;
   private long nextSearchMs = ReplicaContext.NEVER_MS;
+  private long committedMs = ReplicaContext.NEVER_MS;
   private long refusedMs = ReplicaContext.NEVER_MS;
   private long resumedMs = ReplicaContext.NEVER_MS;
 
@@ -97,6 +99,7 @@ public final class Objector {
       termWindow = pacemaker.getTermWindow();
       objectors.clear();
       sentMs = ReplicaContext.NEVER_MS;
+      endingMs = ReplicaContext.NEVER_MS;
       isLeaderInformed = false;
     }
   }
@@ -108,6 +111,7 @@ public final class Objector {
 
   public void onCommitted(Block block) {
     recentBlocks.add(block);
+    committedMs = context.getNowMs();
   }
 
   /** Returns whether this node has objected to the current term. Its link may be the cause. */
@@ -125,14 +129,21 @@ public final class Objector {
     followTerm();
     long nowMs = context.getNowMs();
     long timeoutMs = pacemaker.getTimeoutMs();
-    if (context.selfIndex < 0 || pacemaker.isTermEnding()) {
+    // A leader can announce its end to this node alone, so that excuses it only once.
+    if (endingMs == ReplicaContext.NEVER_MS && pacemaker.isTermEnding()) {
+      endingMs = nowMs;
+    }
+    if (context.selfIndex < 0 || nowMs - endingMs < timeoutMs) {
       return;
     }
     // A node would otherwise time out a leader that never got the objection.
     if (!objectors.isEmpty() && !isLeaderInformed && nowMs - firstReceivedMs >= timeoutMs / 4) {
       informLeader();
     }
-    if (nowMs - sentMs < timeoutMs || isContestedByHonestNode()) {
+    // Without commits the term ends anyway, and every node would object at once.
+    if (nowMs - sentMs < timeoutMs
+        || nowMs - committedMs > 2 * timeoutMs
+        || isContestedByHonestNode()) {
       return;
     }
     Optional<Inputs> omitted = findOmittedInput();
