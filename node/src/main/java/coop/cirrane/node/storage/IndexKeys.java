@@ -5,7 +5,7 @@ import coop.cirrane.core.codec.Digest;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** The keys of the index table. docs/operators/storage.md lists their values. */
+/** The keys of the index table. {@link BlockIndexer} writes their values. */
 final class IndexKeys {
   static final byte[] MANIFEST = {'M'};
   static final byte[] EMPTY_VALUE = {};
@@ -15,6 +15,7 @@ final class IndexKeys {
 
   private IndexKeys() {}
 
+  /** Names the ledger index of a decision. */
   static byte[] forProposal(Digest proposalId) {
     return ByteBuffer.allocate(1 + PROPOSAL_PREFIX_BYTES)
         .put((byte) 'P')

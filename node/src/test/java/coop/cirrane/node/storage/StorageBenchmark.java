@@ -35,7 +35,7 @@ import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
-/** The measurements of docs/operators/storage.md, which gives the command. */
+/** The measurements of {@code bin/storage-benchmark}. */
 final class StorageBenchmark {
   private static final SignatureScheme SCHEME = NativeSignatureScheme.INSTANCE;
 
