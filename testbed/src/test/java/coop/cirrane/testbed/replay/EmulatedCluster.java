@@ -1,5 +1,7 @@
 package coop.cirrane.testbed.replay;
 
+import coop.cirrane.consensus.protocol.SubmittedRecord;
+
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
@@ -68,6 +70,7 @@ final class EmulatedCluster {
   private final Deque<SentBlock> unnotarizedBlocks = new ArrayDeque<>();
   private final Deque<SentBlock> unfinalizedBlocks = new ArrayDeque<>();
   private final Map<Digest, Long> sentMsByBlockHash = new HashMap<>();
+  private final Map<Long, Long> sentMsByHeight = new HashMap<>();
   private final Set<Statement> votes = new HashSet<>();
 
   /** The highest notarization, and the nullifications after it. */
@@ -319,6 +322,7 @@ final class EmulatedCluster {
     if (!isRealLeader) {
       sentMsByBlockHash.put(block.hash(), nowMs);
     }
+    sentMsByHeight.put(block.header().height(), nowMs);
     pool.removeInputs(block);
     voters.onBlock(block);
   }
@@ -365,6 +369,13 @@ final class EmulatedCluster {
       }
       case Message.Records records -> {
         statistics.addEvent("ballot");
+        for (SubmittedRecord sent : records.records()) {
+          // The anchor is the newest opening that the record votes on.
+          long lagMs = receivedMs - sentMsByHeight.getOrDefault(sent.record().anchor().height(), receivedMs);
+          if (lagMs < TIMELY_VOTE_MS) {
+            statistics.addEvent("ballot_on_new_block");
+          }
+        }
         records
             .records()
             .forEach(sent -> pool.addRecord(new EmulatedVoters.PendingRecord(sent.record(), null)));
