@@ -8,9 +8,9 @@ import coop.cirrane.core.range.VoterAttestation;
 import coop.cirrane.ledger.page.PageEditor;
 import coop.cirrane.ledger.page.PageEdits;
 import coop.cirrane.ledger.voter.Voter;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A record that can count in a block, with the pages that its words fall on. */
@@ -21,14 +21,21 @@ final class ResolvedRecord {
   private static final int WORDS_PER_COST = 4_096;
   private static final int WORDS_PER_PAGE = 4;
 
-  /** The words of the record from {@code fromIndex} to before {@code toIndex}. */
-  private record Slice(PageEditor page, int fromIndex, int toIndex) {}
-
   final RangeRecord record;
   final int[] nodeIndexes;
   private final RangeChoices choices;
-  private final List<Slice> slices;
+
+  /**
+   * Each pair of a page and a word of the record with a ballot on it, in ascending order. A page
+   * that follows a number without a page is paired with that number's word.
+   */
+  private PageEditor[] pairPages;
+
+  private int[] pairListIndexes;
+  private int pairCount;
+  private int pageCount;
   private boolean hasNumberWithoutPage;
+  private long firstDeadlineMs = Long.MAX_VALUE;
   private long load;
   private long coldLoad;
   private long unchargedLoad;
@@ -38,11 +45,12 @@ final class ResolvedRecord {
   ResolvedRecord(EngineState parent, PageEdits pages, RangeRecord record) {
     this.record = record;
     choices = record.choices();
-    slices = new ArrayList<>(1 + choices.wordCount() / 2);
+    pairPages = new PageEditor[choices.wordCount() + choices.wordCount() / 8 + 2];
+    pairListIndexes = new int[pairPages.length];
     nodeIndexes = record.attestation().listNodeIndexes(parent.epoch().snapshot());
     refusal = checkAnchor(parent, pages);
     if (refusal == null) {
-      findSlices(pages);
+      findPairs(pages);
     }
   }
 
@@ -82,56 +90,54 @@ final class ResolvedRecord {
   }
 
   /** A number without a page leads to the next page, whose load then pays for the lookup. */
-  private void findSlices(PageEdits pages) {
-    int fromIndex = 0;
-    long marks = ChoiceWords.markBallots(choices.getWord(0));
-    while (refusal == null) {
-      long number = ChoiceWords.getFirstNumber(choices.getWordIndex(fromIndex), marks);
-      PageEditor page = pages.findPage(number);
-      if (page == null || page.layout().firstNumber() > number) {
-        hasNumberWithoutPage = true;
+  private void findPairs(PageEdits pages) {
+    PageEditor previous = null;
+    for (int index = 0; index < choices.wordCount(); index++) {
+      long wordIndex = choices.getWordIndex(index);
+      long marks = ChoiceWords.markBallots(choices.getWord(index));
+      do {
+        long number = ChoiceWords.getFirstNumber(wordIndex, marks);
+        PageEditor page = pages.findRecentPage(number);
         if (page == null) {
+          page =
+              previous != null && number <= previous.layout().lastNumber()
+                  ? previous
+                  : pages.findPage(number);
+          hasNumberWithoutPage |= page == null || page.layout().firstNumber() > number;
+          if (page == null) {
+            return;
+          }
+        }
+        addPair(page, index, page.equals(previous) ? 0 : 1);
+        if (load > RecordBudget.OPEN_LIMITS.load()
+            || coldLoad > RecordBudget.OPEN_LIMITS.coldLoad()) {
+          refusal = RecordRefusal.TOO_LARGE;
           return;
         }
-        fromIndex = choices.findListIndex(page.layout().firstWordIndex());
-      }
-      long lastNumber = page.layout().lastNumber();
-      long lastWordIndex = ChoiceWords.getWordIndex(lastNumber);
-      int toIndex = fromIndex;
-      while (toIndex < choices.wordCount() && choices.getWordIndex(toIndex) <= lastWordIndex) {
-        toIndex++;
-      }
-      addSlice(new Slice(page, fromIndex, toIndex));
-      // The page's last word can also have ballots on later pages.
-      marks =
-          toIndex > 0 && choices.getWordIndex(toIndex - 1) == lastWordIndex
-              ? ChoiceWords.markBallots(choices.getWord(toIndex - 1))
-                  & -ChoiceWords.getMark(lastNumber) << 2
-              : 0;
-      if (marks != 0) {
-        fromIndex = toIndex - 1;
-      } else if (toIndex < choices.wordCount()) {
-        fromIndex = toIndex;
-        marks = ChoiceWords.markBallots(choices.getWord(toIndex));
-      } else {
-        return;
-      }
+        previous = page;
+        marks &= page.layout().markLaterNumbers(wordIndex);
+      } while (marks != 0);
     }
   }
 
-  private void addSlice(Slice slice) {
-    slices.add(slice);
-    int pageLoad = slice.page.getLoad();
-    int pageColdLoad = slice.page.isHot() ? 0 : pageLoad;
+  /** {@code newPageCount} is 0 or 1. No predictor could foresee a branch on it. */
+  private void addPair(PageEditor page, int listIndex, int newPageCount) {
+    if (pairCount == pairPages.length) {
+      pairPages = Arrays.copyOf(pairPages, 2 * pairCount);
+      pairListIndexes = Arrays.copyOf(pairListIndexes, 2 * pairCount);
+    }
+    pairPages[pairCount] = page;
+    pairListIndexes[pairCount++] = listIndex;
+    pageCount += newPageCount;
+    int pageLoad = newPageCount * page.getLoad();
+    int pageColdLoad = page.isHot() ? 0 : pageLoad;
     load += pageLoad;
     coldLoad += pageColdLoad;
-    if (!slice.page.isCharged()) {
+    if (!page.isCharged()) {
       unchargedLoad += pageLoad;
       unchargedColdLoad += pageColdLoad;
     }
-    if (load > RecordBudget.OPEN_LIMITS.load() || coldLoad > RecordBudget.OPEN_LIMITS.coldLoad()) {
-      refusal = RecordRefusal.TOO_LARGE;
-    }
+    firstDeadlineMs = Math.min(firstDeadlineMs, page.layout().firstDeadlineMs());
   }
 
   /** Returns what the record takes from a block that has no other input. */
@@ -149,7 +155,7 @@ final class ResolvedRecord {
     long cost =
         RecordBudget.getSignatureCost(record)
             + (long) nodeIndexes.length
-                * (choices.wordCount() + WORDS_PER_PAGE * slices.size())
+                * (choices.wordCount() + WORDS_PER_PAGE * pageCount)
                 / WORDS_PER_COST;
     if (record.attestation() instanceof VoterAttestation.Aggregate aggregate) {
       byteCount += Math.ceilDiv(aggregate.signers().nodeCount(), Byte.SIZE);
@@ -159,9 +165,11 @@ final class ResolvedRecord {
 
   RecordAssessment createAssessment(
       @Nullable RecordRefusal found, boolean isLate, long timestampMs) {
-    long deadlineMs = Long.MAX_VALUE;
-    for (Slice slice : slices) {
-      deadlineMs = Math.min(deadlineMs, slice.page.layout().findNextDeadlineMs(timestampMs));
+    long deadlineMs = firstDeadlineMs < timestampMs ? Long.MAX_VALUE : firstDeadlineMs;
+    for (int pair = 0; firstDeadlineMs < timestampMs && pair < pairCount; pair++) {
+      if (pair == 0 || !pairPages[pair].equals(pairPages[pair - 1])) {
+        deadlineMs = Math.min(deadlineMs, pairPages[pair].layout().findNextDeadlineMs(timestampMs));
+      }
     }
     return new RecordAssessment(
         Optional.ofNullable(found),
@@ -181,10 +189,10 @@ final class ResolvedRecord {
 
   PageEditor.Gain findGain(int nodeIndex) {
     PageEditor.Gain gain = PageEditor.Gain.NONE;
-    for (Slice slice : slices) {
-      if (gain == PageEditor.Gain.NONE || slice.page.hasOpenProposals()) {
-        PageEditor.Gain found =
-            slice.page.findGain(nodeIndex, choices, slice.fromIndex, slice.toIndex);
+    for (int pair = 0; pair < pairCount; pair++) {
+      PageEditor page = pairPages[pair];
+      if (gain == PageEditor.Gain.NONE || page.hasOpenProposals()) {
+        PageEditor.Gain found = page.findGain(nodeIndex, getWordIndex(pair), getWord(pair));
         if (found == PageEditor.Gain.OPEN) {
           return found;
         }
@@ -194,25 +202,31 @@ final class ResolvedRecord {
     return gain;
   }
 
-  /** Returns the highest number at which the record contradicts the signer's tally, or -1. */
-  long findContradiction(int nodeIndex) {
-    for (Slice slice : slices.reversed()) {
-      long number =
-          slice.page.findContradiction(nodeIndex, choices, slice.fromIndex, slice.toIndex);
-      if (number >= 0) {
-        return number;
-      }
-    }
-    return -1;
+  private long getWordIndex(int pair) {
+    return choices.getWordIndex(pairListIndexes[pair]);
   }
 
-  /** See {@link PageEditor#findRetiredConflict}. */
+  private long getWord(int pair) {
+    return choices.getWord(pairListIndexes[pair]);
+  }
+
+  /** Returns the highest number at which the record contradicts the signer's tally, or -1. */
+  long findContradiction(int nodeIndex) {
+    return findLastNumber(
+        pair -> pairPages[pair].markContradictions(nodeIndex, getWordIndex(pair), getWord(pair)));
+  }
+
+  /** Returns the highest number at which a new ballot differs from a retired key's, or -1. */
   long findRetiredConflict(int nodeIndex) {
-    for (Slice slice : slices.reversed()) {
-      long number =
-          slice.page.findRetiredConflict(nodeIndex, choices, slice.fromIndex, slice.toIndex);
-      if (number >= 0) {
-        return number;
+    return findLastNumber(
+        pair -> pairPages[pair].markRetiredConflicts(nodeIndex, getWordIndex(pair), getWord(pair)));
+  }
+
+  private long findLastNumber(IntToLongFunction markPair) {
+    for (int pair = pairCount - 1; pair >= 0; pair--) {
+      long marks = markPair.applyAsLong(pair);
+      if (marks != 0) {
+        return ChoiceWords.getLastNumber(getWordIndex(pair), marks);
       }
     }
     return -1;
@@ -220,28 +234,24 @@ final class ResolvedRecord {
 
   /** Returns false only if a block with {@code timestampMs} skips none of the ballots. */
   boolean maySkipBallots(long timestampMs) {
-    boolean maySkip = hasNumberWithoutPage;
-    for (Slice slice : slices) {
-      maySkip |= slice.page.layout().hasPassedDeadline(timestampMs);
-    }
-    return maySkip;
+    return hasNumberWithoutPage || firstDeadlineMs < timestampMs;
   }
 
   void chargePages() {
-    for (int index = 0; unchargedLoad > 0 && index < slices.size(); index++) {
-      slices.get(index).page.markCharged();
+    for (int pair = 0; unchargedLoad > 0 && pair < pairCount; pair++) {
+      pairPages[pair].markCharged();
     }
   }
 
-  /** Returns the result of {@link PageEditor#addBallots} for all pages together. */
+  /** Returns the result of {@link PageEditor#addBallots} for all words together. */
   int addBallots(int nodeIndex) {
     int addedCount = 0;
-    boolean hasContradiction = false;
-    for (Slice slice : slices) {
-      int result = slice.page.addBallots(nodeIndex, choices, slice.fromIndex, slice.toIndex);
-      hasContradiction |= result < 0;
-      addedCount += result < 0 ? ~result : result;
+    int sign = 0;
+    for (int pair = 0; pair < pairCount; pair++) {
+      int result = pairPages[pair].addBallots(nodeIndex, getWordIndex(pair), getWord(pair));
+      sign |= result >> 31;
+      addedCount += result ^ (result >> 31);
     }
-    return hasContradiction ? ~addedCount : addedCount;
+    return addedCount ^ sign;
   }
 }

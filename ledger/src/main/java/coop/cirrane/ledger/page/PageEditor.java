@@ -8,8 +8,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.epoch.Snapshot;
-import coop.cirrane.core.range.ChoiceWords;
-import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.ledger.state.BatchContents;
 import java.util.BitSet;
 import java.util.Objects;
@@ -31,14 +29,10 @@ public final class PageEditor implements PageView {
   final Page base;
   PageStatus status;
 
-  /** Whether the tally has ballots that its row and earlier blocks lack. */
-  boolean hasNewBallots;
-
   /** Whether a key change has voided ballots, which no replay of records would repeat. */
   boolean hasRetiredBallots;
 
   boolean isUsed;
-  int lateBallotCount;
 
   private final PageTable table;
   private final PageLayout layout;
@@ -51,6 +45,8 @@ public final class PageEditor implements PageView {
   private boolean ownsTally;
   private boolean needsTurn;
   private boolean isCharged;
+  private int ballotCount;
+  private int openBallotCount;
 
   PageEditor(PageTable table, Page base, long timestampMs) {
     this.table = table;
@@ -150,89 +146,74 @@ public final class PageEditor implements PageView {
 
   /** Returns whether this block's inputs may have made a proposal decidable. */
   public boolean needsTurn() {
-    return needsTurn && hasOpenProposals();
+    return (needsTurn || openBallotCount > 0) && hasOpenProposals();
   }
 
-  /** Examines the words of {@code choices} from {@code fromIndex} to before {@code toIndex}. */
-  public Gain findGain(int nodeIndex, RangeChoices choices, int fromIndex, int toIndex) {
-    PageTally current = getTally();
-    long[] marks = getUnexpiredMarks();
-    long[] openMarks = base.getOpenMarks();
-    Gain gain = Gain.NONE;
-    for (int index = fromIndex; index < toIndex; index++) {
-      int word = (int) (choices.getWordIndex(index) - firstWordIndex);
-      long added = selectNew(choices.getWord(index), marks[word], current.getWord(nodeIndex, word));
-      if (selectChoices(added, openMarks[word]) != 0) {
-        return Gain.OPEN;
-      }
-      gain = added != 0 ? Gain.LATE : gain;
+  /**
+   * Examines one word of a record. In this and the next methods, {@code wordIndex} is at most that
+   * of the page's last number, and ballots on other pages are ignored.
+   */
+  public Gain findGain(int nodeIndex, long wordIndex, long choices) {
+    if (wordIndex < firstWordIndex) {
+      return Gain.NONE;
     }
-    return gain;
+    int word = (int) (wordIndex - firstWordIndex);
+    long added = selectNew(choices, getUnexpiredMarks()[word], getTally().getWord(nodeIndex, word));
+    if (selectChoices(added, base.getOpenMarks()[word]) != 0) {
+      return Gain.OPEN;
+    }
+    return added != 0 ? Gain.LATE : Gain.NONE;
   }
 
-  /** Returns the highest number at which the words contradict a counted ballot, or -1. */
-  public long findContradiction(int nodeIndex, RangeChoices choices, int fromIndex, int toIndex) {
-    for (int index = toIndex - 1; index >= fromIndex; index--) {
-      int word = (int) (choices.getWordIndex(index) - firstWordIndex);
-      long marks =
-          markConflicts(choices.getWord(index), getTally().getWord(nodeIndex, word))
-              & getUnexpiredMarks()[word];
-      if (marks != 0) {
-        return ChoiceWords.getLastNumber(firstWordIndex + word, marks);
-      }
-    }
-    return -1;
+  /** Returns the marks at which {@code choices} contradict a counted ballot. */
+  public long markContradictions(int nodeIndex, long wordIndex, long choices) {
+    int word = (int) (wordIndex - firstWordIndex);
+    return wordIndex < firstWordIndex
+        ? 0
+        : markConflicts(choices, getTally().getWord(nodeIndex, word)) & getUnexpiredMarks()[word];
   }
 
-  /** Returns the highest number at which a new ballot differs from a retired key's, or -1. */
-  public long findRetiredConflict(int nodeIndex, RangeChoices choices, int fromIndex, int toIndex) {
-    long[] retired = getTally().findRetiredRow(nodeIndex);
-    for (int index = toIndex - 1; retired != null && index >= fromIndex; index--) {
-      int word = (int) (choices.getWordIndex(index) - firstWordIndex);
-      long added =
-          selectNew(
-              choices.getWord(index),
-              getUnexpiredMarks()[word],
-              getTally().getWord(nodeIndex, word));
-      long marks = markConflicts(added, retired[word]);
-      if (marks != 0) {
-        return ChoiceWords.getLastNumber(firstWordIndex + word, marks);
-      }
+  /** Returns the marks at which a new ballot differs from a retired key's. */
+  public long markRetiredConflicts(int nodeIndex, long wordIndex, long choices) {
+    long[] retired = wordIndex < firstWordIndex ? null : getTally().findRetiredRow(nodeIndex);
+    if (retired == null) {
+      return 0;
     }
-    return -1;
+    int word = (int) (wordIndex - firstWordIndex);
+    return markConflicts(
+        selectNew(choices, getUnexpiredMarks()[word], getTally().getWord(nodeIndex, word)),
+        retired[word]);
   }
 
   /**
    * Adds the ballots that the tally lacks, and returns their number. The result is its bitwise
-   * complement if the words also contradict a counted ballot.
+   * complement if the word also contradicts a counted ballot.
    */
-  public int addBallots(int nodeIndex, RangeChoices choices, int fromIndex, int toIndex) {
-    PageTally current = ownsTally ? requireNonNull(tally) : getTally();
-    long[] marks = getUnexpiredMarks();
-    long[] openMarks = base.getOpenMarks();
-    int addedCount = 0;
-    int openCount = 0;
-    long conflicts = 0;
-    for (int index = fromIndex; index < toIndex; index++) {
-      int word = (int) (choices.getWordIndex(index) - firstWordIndex);
-      long recorded = current.getWord(nodeIndex, word);
-      long offered = selectChoices(choices.getWord(index), marks[word]);
-      long repeated = selectChoices(offered, markBallots(recorded));
-      conflicts |= selectChoices(recorded, markBallots(offered)) ^ repeated;
-      long added = offered ^ repeated;
-      if (!ownsTally && added != 0) {
-        current = getOwnedTally();
-      }
-      if (ownsTally) {
-        current.addBallots(nodeIndex, word, added);
-      }
-      addedCount += Long.bitCount(markBallots(added));
-      openCount += Long.bitCount(markBallots(added) & openMarks[word]);
+  public int addBallots(int nodeIndex, long wordIndex, long choices) {
+    if (wordIndex < firstWordIndex) {
+      return 0;
     }
-    lateBallotCount += addedCount - openCount;
-    needsTurn |= openCount > 0;
-    hasNewBallots |= addedCount > 0;
-    return conflicts == 0 ? addedCount : ~addedCount;
+    int word = (int) (wordIndex - firstWordIndex);
+    long recorded = getTally().getWord(nodeIndex, word);
+    long offered = selectChoices(choices, getUnexpiredMarks()[word]);
+    long repeated = selectChoices(offered, markBallots(recorded));
+    long added = offered ^ repeated;
+    int addedCount = Long.bitCount(markBallots(added));
+    if (addedCount > 0) {
+      getOwnedTally().addBallots(nodeIndex, word, added);
+      ballotCount += addedCount;
+      openBallotCount += Long.bitCount(markBallots(added) & base.getOpenMarks()[word]);
+    }
+    return selectChoices(recorded, markBallots(offered)) == repeated ? addedCount : ~addedCount;
+  }
+
+  /** Returns whether the tally has ballots that its row and earlier blocks lack. */
+  boolean hasNewBallots() {
+    return ballotCount > 0;
+  }
+
+  int countLateBallots() {
+    return ballotCount - openBallotCount;
   }
 
   static long selectNew(long choices, long unexpiredMarks, long recorded) {
@@ -290,14 +271,16 @@ public final class PageEditor implements PageView {
 
   @CanIgnoreReturnValue
   private PageTally getTally() {
-    if (tally == null || tally.isReplaced()) {
-      tally = base.getTally(table.context.table, table.epoch.snapshot());
-      if (!isHot) {
-        table.cache.onTallyUsed(base);
-      }
-      if (isStale()) {
-        KeyChanges.listLater(table.overlay, status.epoch()).forEach(this::retireBallots);
-      }
+    return tally != null && !tally.isReplaced() ? tally : loadTally();
+  }
+
+  private PageTally loadTally() {
+    tally = base.getTally(table.context.table, table.epoch.snapshot());
+    if (!isHot) {
+      table.cache.onTallyUsed(base);
+    }
+    if (isStale()) {
+      KeyChanges.listLater(table.overlay, status.epoch()).forEach(this::retireBallots);
     }
     return requireNonNull(tally);
   }

@@ -36,6 +36,9 @@ public final class PageEdits {
 
   private static final int MAX_REMOVALS_PER_BLOCK = 256;
 
+  /** With 16 numbers per slot, these cover the last 5 s of the peak. */
+  private static final int RECENT_SLOT_COUNT = 1_024;
+
   private final PageTable parent;
   private final long height;
   private long timestampMs;
@@ -45,7 +48,10 @@ public final class PageEdits {
   private final List<PageEditor> editors = new ArrayList<>();
 
   private long[] lastNumbers = new long[16];
-  private int foundIndex;
+
+  /** Direct-mapped by a number that was found on the page. */
+  private final @Nullable PageEditor[] recentPages = new PageEditor[RECENT_SLOT_COUNT];
+
   private boolean hasColdPage;
   private final NavigableMap<Long, Page> nextPages = new TreeMap<>();
   private final Set<Long> removedPages = new HashSet<>();
@@ -64,6 +70,22 @@ public final class PageEdits {
 
   /** Returns the parent's page that holds {@code number}, or else the next one, or null. */
   public @Nullable PageEditor findPage(long number) {
+    PageEditor page = findOrLoadPage(number);
+    recentPages[getRecentSlot(number)] = page;
+    return page;
+  }
+
+  /** Returns the page that holds {@code number} if that needs no search, or else null. */
+  public @Nullable PageEditor findRecentPage(long number) {
+    PageEditor page = recentPages[getRecentSlot(number)];
+    return page != null && page.layout().containsNumber(number) ? page : null;
+  }
+
+  private static int getRecentSlot(long number) {
+    return (int) (number >>> 4) & (RECENT_SLOT_COUNT - 1);
+  }
+
+  private @Nullable PageEditor findOrLoadPage(long number) {
     int index = findIndex(number);
     if (index < editors.size() && editors.get(index).layout().firstNumber() <= number) {
       return editors.get(index);
@@ -102,16 +124,8 @@ public final class PageEdits {
   }
 
   private int findIndex(long number) {
-    // A record asks for its pages in ascending order, and skips few.
-    int index = foundIndex + 1;
-    if (index >= editors.size()
-        || lastNumbers[foundIndex] >= number
-        || lastNumbers[index] < number) {
-      index = Arrays.binarySearch(lastNumbers, 0, editors.size(), number);
-      index = index < 0 ? -index - 1 : index;
-    }
-    foundIndex = index;
-    return index;
+    int index = Arrays.binarySearch(lastNumbers, 0, editors.size(), number);
+    return index < 0 ? -index - 1 : index;
   }
 
   /** Returns the pages that {@link PageEditor#needsTurn need a turn}, by number. */
@@ -121,12 +135,12 @@ public final class PageEdits {
 
   /** Returns the pages on which this block records a ballot, by number. */
   public List<PageLayout> listVotedPages() {
-    return editors.stream().filter(page -> page.hasNewBallots).map(PageEditor::layout).toList();
+    return editors.stream().filter(PageEditor::hasNewBallots).map(PageEditor::layout).toList();
   }
 
   /** Returns how many of this block's ballots are on proposals that its parent has decided. */
   public long countLateBallots() {
-    return editors.stream().mapToLong(page -> page.lateBallotCount).sum();
+    return editors.stream().mapToLong(PageEditor::countLateBallots).sum();
   }
 
   /** Opens the page of this block, and returns its terms. */
@@ -202,7 +216,7 @@ public final class PageEdits {
         if (editor.hasRetiredBallots) {
           hotItems.remove(page.layout.lastNumber());
           writeTallyRow(overlay, page);
-        } else if (editor.hasNewBallots) {
+        } else if (editor.hasNewBallots()) {
           hotItems.putIfAbsent(page.layout.lastNumber(), createHotItem(page.layout));
         }
       }

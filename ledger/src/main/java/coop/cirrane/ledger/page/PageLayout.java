@@ -65,6 +65,21 @@ public final class PageLayout implements Encodable {
     return lastNumber;
   }
 
+  boolean containsNumber(long number) {
+    return number >= firstNumber && number <= lastNumber;
+  }
+
+  /** Returns the marks above the last number. Requires a word that is not above the last one. */
+  public long markLaterNumbers(long wordIndex) {
+    return wordIndex == ChoiceWords.getWordIndex(lastNumber)
+        ? -ChoiceWords.getMark(lastNumber) << 2
+        : 0;
+  }
+
+  public long firstDeadlineMs() {
+    return firstDeadlineMs;
+  }
+
   public int size() {
     return deadlinesMs.length;
   }
@@ -96,11 +111,6 @@ public final class PageLayout implements Encodable {
     return timeMs <= firstDeadlineMs
         ? firstDeadlineMs
         : Arrays.stream(deadlinesMs).filter(each -> each >= timeMs).min().orElse(Long.MAX_VALUE);
-  }
-
-  /** Returns whether a deadline is before {@code timeMs}. */
-  public boolean hasPassedDeadline(long timeMs) {
-    return firstDeadlineMs < timeMs;
   }
 
   long computeLastDeadlineMs() {
