@@ -62,9 +62,22 @@ In a cluster with relays the leader hears it first, and all nodes one timeout la
 | Any node objects to every term | | The old behavior |
 | A leader delays every input by less than 1.25 s | 1.9 s per window of its own | **Until its cycle ends** |
 
-The last row is the price. Faulty nodes can also end the honest terms early, and so lead most of the time, with up to 1.25 s for a proposal and again for its ballots. That meets the
-required 3 s, but the median is then near it too. A lower threshold would make honest nodes object under every backlog. A limit on a term that grows with the earlier terms bounds the faulty share at
+The last row is the price. Faulty nodes can also end the honest terms early, and so lead most of the time, with up to 1.25 s for a proposal and again for its ballots. A leader that delayed all by
+1.05 s made a simulated decision take 2.3 s (`knownIssueALeaderThatDelaysEveryInputByASecondKeepsItsTerm`). That is under the required 3 s, but it is the median too, and busy nodes tolerate twice as much. A lower threshold would make honest nodes object under every backlog. A limit on a term that grows with the earlier terms bounds the faulty share at
 half at best.
+
+## On 600 nodes
+
+One run each, on different clusters and with other changes between them, so only the changes of leader are this design's own result. The second build is `3a5f1d55`, with 70 ms blocks.
+
+| Votes | Changes of leader, before; after | Their share of the time | p99 between blocks, ms | p50; p99 of a decision, ms |
+| --- | --- | --- | --- | --- |
+| Unanimous, on new nodes | 18; 0 | 10%; 0 | 154; 116 | |
+| Delayed, 105 s | 58; 2 | 19%; 1% | 325; 252 | 716; 1,911 before, 485; 1,093 after |
+
+A killed leader still cost 235 to 335 ms between block times: about 100 ms until its connections closed, 50 for the nullification, and up to 70 until the successor had inputs. Its first block then took 76 to 127 ms.
+
+Not built: a preference for the central region, which would save about 20 ms twice per decision. A node knows only its own round trips, and so cannot tell whether another region is more central.
 
 ## What failed
 

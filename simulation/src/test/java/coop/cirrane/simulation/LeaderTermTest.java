@@ -38,6 +38,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -168,6 +169,44 @@ class LeaderTermTest extends ClusterTest {
     assertOutcome(Outcome.PASSED, proposal);
     long delayMs = cluster.getWallTimeMs() - startMs;
     assertTrue(delayMs <= maxDelayMs, "the proposal took " + delayMs + " ms");
+  }
+
+  @Test
+  @Tag("known-issue")
+  void knownIssueALeaderThatDelaysEveryInputByASecondKeepsItsTerm() {
+    boolean[] isActive = {false};
+    Behavior delayer =
+        new Behavior() {
+          @Override
+          public void receive(NodeProcess process, String peerId, Message message) {
+            if (isActive[0]
+                && (message instanceof Message.InputSubmission
+                    || message instanceof Message.Records)) {
+              process.schedule(1_050, () -> process.deliver(peerId, message));
+            } else {
+              process.deliver(peerId, message);
+            }
+          }
+        };
+    start(createOptions(1, 9).setBehavior(0, delayer));
+    rotateLeaderUntil(leader -> !leader.isHonest() && !isNextLeader(leader));
+    isActive[0] = true;
+    for (int count = 0; count < 100; count++) {
+      // Its own proposals keep the cluster from being idle.
+      SignedProposal own = client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME);
+      cluster.getNode(0).execute(replica -> replica.submitProposal(own));
+      cluster.advanceTime(Duration.ofMillis(50));
+    }
+    long startMs = cluster.getWallTimeMs();
+    SignedProposal proposal =
+        client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME);
+    cluster.getNode(8).execute(replica -> replica.submitProposal(proposal));
+
+    submitUntil(() -> client.findOutcome(proposal).isPresent());
+
+    long delayMs = cluster.getWallTimeMs() - startMs;
+    assertTrue(delayMs < 3_000, "the proposal took " + delayMs + " ms");
+    assertEquals(0, cluster.getLeader().getIndex(), "once this is fixed, expect another leader");
   }
 
   @Test
