@@ -74,3 +74,7 @@ and the steps from the weight change on are void, as are the last seconds of `de
 
 Two guesses were wrong. Terms removed the changes of leader, and left the median under prompt votes where it was: a decision takes about 2.5 block intervals and 130 ms, and the leader's replica thread, at 510 ms a second, sets the interval.
 At 7/s a block still cost the leader 24 ms and a follower 11, so most of that is a fixed cost. And pacing did not lower the number of records, which rose from 5,287 a second, although the median from the deciding answer fell by 230 ms.
+
+## With a shorter interval and paced late records
+
+The question: do the interval that follows the load, the corrected pacing and cheaper counting bring `delayed` under 500 ms, and does the ledger now recover from the pause and from an overload?
