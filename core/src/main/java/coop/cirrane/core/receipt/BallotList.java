@@ -2,18 +2,25 @@ package coop.cirrane.core.receipt;
 
 import coop.cirrane.core.ballot.Choice;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
- * The recorded ballots on one proposal, in chain order, each with its record. Not thread-safe, but
- * a {@link #createSnapshot snapshot} is immutable.
+ * The recorded ballots on one proposal, in chain order, each with its record. It omits a single
+ * signer's repeats within an epoch, which no count uses. Not thread-safe, but a {@link
+ * #createSnapshot snapshot} is immutable.
  */
 public final class BallotList {
   private static final Choice[] CHOICES = Choice.values();
-  private static final int OVERHEAD_BYTES = 64;
+  private static final int OVERHEAD_BYTES = 200;
   private static final int BYTES_PER_BALLOT = 5;
   private static final int MIN_CAPACITY = 8;
 
   private final int expectedCount;
+
+  /** The node indexes of the single signers in {@link #signerEpoch}. */
+  private final BitSet signers = new BitSet(0);
+
+  private long signerEpoch;
   private EncodedRecord[] records;
   private byte[] choices;
   private int size;
@@ -31,6 +38,15 @@ public final class BallotList {
 
   /** Returns the memory that it has allocated for this ballot. */
   int addBallot(EncodedRecord record, int choiceOrdinal) {
+    if (record.signerIndex >= 0) {
+      if (record.epoch != signerEpoch) {
+        signerEpoch = record.epoch;
+        signers.clear();
+      } else if (signers.get(record.signerIndex)) {
+        return 0;
+      }
+      signers.set(record.signerIndex);
+    }
     int addedCapacity = 0;
     if (size == records.length) {
       // A few aggregates hold most prompt votes. Otherwise each voter has its own record.
@@ -47,6 +63,7 @@ public final class BallotList {
   /** Requires that no snapshot is in use. */
   public void clear() {
     size = 0;
+    signers.clear();
   }
 
   int size() {

@@ -465,6 +465,22 @@ class RangeBundleTest {
         });
   }
 
+  @Test
+  void aListKeepsOneBallotPerSignerAndEpoch() {
+    BlockHeader anchor = chain.commitBlock();
+    RangeRecord record = chain.signRecord(anchor, RangeChoices.of(Map.of(5L, Choice.NO)), 1);
+    var body = new EncodedBody(PartsBody.encode(List.of(new BodyPart.Records(List.of(record)))));
+    BallotTracker tracker = new BallotTracker();
+    BallotList ballots = tracker.trackNumber(5, Long.MAX_VALUE, 10);
+    for (int epochCount = 1; epochCount <= 2; epochCount++) {
+      for (int blockCount = 0; blockCount < 3; blockCount++) {
+        var _ = tracker.addBlock(chain.commitBlock(), chain.epoch().snapshot(), body);
+      }
+      assertEquals(epochCount, ballots.size());
+      chain.closeEpoch();
+    }
+  }
+
   private static List<Choice> listChoices(RecordedBlock block, long number) {
     Choice[] found = new Choice[40];
     Arrays.fill(found, Choice.BLANK);
