@@ -39,7 +39,7 @@ loses the lead.
 | **A continued window consumes no draw** | Chosen. The order of leaders is the same as without terms |
 
 The count of continued windows follows from the committed headers. A restarted node reads one block per window, so the count starts again every 256 windows, where the term ends too. A node
-without that history expects wrong successors, and follows each leader from its first commit. After 8 windows without a commit, all nodes draw by window number again, so such nodes cannot stop the chain.
+without that history can only guess the successors, so it follows the first node that proposes in a new term. After 8 windows without a commit, all nodes draw by window number again, so such nodes cannot stop the chain.
 
 Honest nodes can now expect different leaders for a while. A validly signed block of another leader therefore no longer makes its sender ignored, and neither does a part under another key.
 

@@ -179,7 +179,8 @@ final class EpochInstance {
     (finalized instanceof EngineState state ? state.findHeader() : head.map(Head::header))
         .filter(header -> header.epoch() == epochNumber)
         .ifPresent(header -> terms.restore(header, this::findStoredHeader));
-    findBoundaryLeader(finalized).ifPresent(terms::setFirstLeader);
+    // Its code is warm, unlike that of a drawn leader.
+    findBoundaryLeader(finalized).ifPresent(leaderIndex -> terms.assignLeader(0, leaderIndex));
     head.ifPresent(latest -> terms.onFinalized(latest.header().view()));
     for (JournalRecord.SignedVote vote : recovery.getHistory().getVotes(epochNumber)) {
       vote.notarization()

@@ -413,6 +413,31 @@ class LeaderTermTest extends ClusterTest {
     assertNotEquals(0, cluster.getLeader().getIndex());
   }
 
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {1, 2, 3, 4})
+  void aNodeThatLacksTheHeadersOfTheCycleVotesForTheSuccessor(long seed) {
+    start(createOptions(seed, 4));
+    rotateUntilSuccessorDiffers();
+    SimulatedNode node =
+        getFollowers().stream().filter(other -> !isNextLeader(other)).findFirst().orElseThrow();
+    node.crash();
+    submitForWindows(5);
+    node.importCheckpoint(cluster.getLeader());
+    node.start();
+    submitUntil(() -> node.getStatus().phase() == ReplicaStatus.Phase.READY);
+    submitForWindows(2);
+    advanceSeconds(1);
+    rotateLeaderUntil(
+        leader -> !leader.equals(node) && !isNextLeader(leader) && !isNextLeader(node));
+    long startMs = cluster.getWallTimeMs();
+
+    cluster.getLeader().crash();
+    assertProposalPasses();
+
+    long delayMs = cluster.getWallTimeMs() - startMs;
+    assertTrue(delayMs < 1_500, "the proposal took " + delayMs + " ms");
+  }
+
   @Test
   void aRestartedNodeKnowsTheSuccessors() {
     startCluster();

@@ -5,6 +5,7 @@ import coop.cirrane.consensus.evidence.OffenseDetector;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Terms;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.consensus.safety.PendingBlock;
@@ -84,7 +85,19 @@ public final class BlockReceiver {
         || !signed.toClaim().verify(context.replica.scheme(), context.epoch)) {
       context.ignoreNode(
           senderIndex, "the block at view " + block.view() + " is not signed by its leader");
-    } else if (fetcher.isRequested(block.hash()) && budget.hasSpace(block)) {
+      return;
+    }
+    // This node's vote may be needed. Any node can waste it this way, which is no worse than none.
+    long window = certificates.getCurrentWindow();
+    Terms terms = context.schedule.getTerms();
+    boolean isAdopted =
+        Views.getWindow(block.view()) == window
+            && terms.isLeaderGuessed(window)
+            && !tree.hasBlockAt(Views.getFirstView(window));
+    if (isAdopted) {
+      terms.assignLeader(terms.getTermWindow(window), block.header().leaderIndex());
+    }
+    if ((isAdopted || fetcher.isRequested(block.hash())) && budget.hasSpace(block)) {
       addBlock(senderIndex, signed);
     }
   }

@@ -155,6 +155,10 @@ public final class Pacemaker {
         .anyMatch(block -> block.header().leaderIndex() == leaderIndex);
   }
 
+  private boolean isLeaderGuessed() {
+    return context.schedule.getTerms().isLeaderGuessed(window.number);
+  }
+
   /** Returns whether the leader has ended its term, or this node has given up on it. */
   public boolean isTermEnding() {
     return window.isVoid
@@ -386,7 +390,7 @@ public final class Pacemaker {
     window.isMandatory =
         number - Math.ceilDiv(notarizedView + 1, Views.WINDOW_LENGTH)
             >= Tuning.MAX_SKIPPED_WINDOW_COUNT;
-    if (window.isMandatory) {
+    if (window.isMandatory || isLeaderGuessed()) {
       presence.restartTimers();
     }
   }
@@ -428,7 +432,10 @@ public final class Pacemaker {
     if (window.isVoid) {
       return Optional.of(new DueNullify(view, HANDOVER_REASON));
     }
-    if (!window.isMandatory && presence.isDeclined(window.number) && isLeaderKnown()) {
+    if (!window.isMandatory
+        && presence.isDeclined(window.number)
+        && isLeaderKnown()
+        && !isLeaderGuessed()) {
       return Optional.of(new DueNullify(view, "its leader declined or disconnected"));
     }
     boolean isSilent = pace.isLeaderStalled() || isInputIgnored || isSilent();

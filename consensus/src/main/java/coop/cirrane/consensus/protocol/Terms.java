@@ -44,7 +44,14 @@ public final class Terms {
   private long committedView = Views.BASE_VIEW;
   private long committedWindow = Views.getWindow(Views.BASE_VIEW);
   private int committedLeaderIndex;
-  private int firstLeaderIndex = -1;
+
+  /** A term whose leader is not taken from the draws. */
+  private long assignedWindow = Long.MIN_VALUE;
+
+  private int assignedLeaderIndex;
+
+  /** Whether {@link #continuedCount} may be too low, because a header was missing. */
+  private boolean lacksHistory;
 
   /** The first window of the term that holds {@link #committedWindow}. */
   private long committedTermWindow = committedWindow;
@@ -80,8 +87,8 @@ public final class Terms {
     if (termWindow == committedTermWindow && committedView != Views.BASE_VIEW) {
       return committedLeaderIndex;
     }
-    if (termWindow == 0 && firstLeaderIndex >= 0) {
-      return firstLeaderIndex;
+    if (termWindow == assignedWindow) {
+      return assignedLeaderIndex;
     }
     if (termWindow - committedWindow > MAX_UNCOMMITTED_WINDOW_COUNT) {
       return drawLeader.applyAsInt(termWindow);
@@ -93,9 +100,24 @@ public final class Terms {
             - continuedWindows.subSet(cycleStart, termWindow).size());
   }
 
-  /** Replaces the first draw with the leader of the previous epoch, whose code is warm. */
-  public void setFirstLeader(int nodeIndex) {
-    firstLeaderIndex = nodeIndex;
+  /**
+   * Replaces the draw of the term that starts at {@code window}, until a commit shows its leader.
+   */
+  public void assignLeader(long window, int nodeIndex) {
+    assignedWindow = window;
+    assignedLeaderIndex = nodeIndex;
+  }
+
+  /**
+   * Returns whether this node lacks the history from which the leader of {@code window} follows.
+   */
+  public boolean isLeaderGuessed(long window) {
+    long termWindow = getTermWindow(window);
+    return lacksHistory
+        && termWindow > committedWindow
+        && termWindow != assignedWindow
+        && termWindow - committedWindow <= MAX_UNCOMMITTED_WINDOW_COUNT
+        && getCycleStart(termWindow) <= committedWindow;
   }
 
   /** Returns the first window of the term that holds {@code window}. */
@@ -136,6 +158,7 @@ public final class Terms {
                   == (isAdjacent
                       ? committedLeaderIndex
                       : drawLeader.applyAsInt(window - continuedCount - 1));
+      lacksHistory &= isSameCycle;
       continuedCount = isSameCycle ? continuedCount + (isRenewed ? 1 : 0) : 0;
       committedTermWindow = isRenewed && isAdjacent ? committedTermWindow : window;
       committedWindow = window;
@@ -147,22 +170,29 @@ public final class Terms {
 
   /**
    * Repeats the commits of the current cycle up to {@code last}, with one call of {@code
-   * findHeader} per window. If that lacks a height, this node expects wrong successors until the
-   * cycle ends, and follows each from its first commit.
+   * findHeader} per window. If that lacks a height, this node {@linkplain #isLeaderGuessed guesses}
+   * the successors until the cycle ends.
    */
   public void restore(BlockHeader last, LongFunction<Optional<BlockHeader>> findHeader) {
     long cycleStartView = Views.getFirstView(getCycleStart(Views.getWindow(last.view())));
     Deque<BlockHeader> headers = new ArrayDeque<>();
-    Optional<BlockHeader> next = Optional.of(last);
-    while (next.isPresent()) {
-      BlockHeader header = next.get();
+    boolean isComplete = true;
+    for (BlockHeader header = last;
+        header.epoch() == last.epoch() && header.view() >= cycleStartView; ) {
       headers.addFirst(header);
       // A window's blocks have consecutive views from its first one.
       long height = header.height() - 1 - Math.floorMod(header.view(), Views.WINDOW_LENGTH);
-      next =
-          (height > 0 ? findHeader.apply(height) : Optional.<BlockHeader>empty())
-              .filter(found -> found.epoch() == last.epoch() && found.view() >= cycleStartView);
+      if (height <= 0 || header.view() < cycleStartView + Views.WINDOW_LENGTH) {
+        break;
+      }
+      Optional<BlockHeader> previous = findHeader.apply(height);
+      if (previous.isEmpty()) {
+        isComplete = false;
+        break;
+      }
+      header = previous.get();
     }
     headers.forEach(header -> onCommitted(header.view(), header.leaderIndex()));
+    lacksHistory = !isComplete;
   }
 }
