@@ -91,12 +91,11 @@ public final class ChainSync {
   /** Sets {@link EpochContext#isReplaying}. A transfer that stalls ends that state. */
   public void updateReplaying(EpochContext context, CertificateStore certificates) {
     boolean wasBehind = isBehind;
-    // A few skipped windows also put many views between two blocks. After a pause, the segments
-    // can be ahead of the certificates, which this node still reads from its sockets.
+    // A few skipped windows also put many views between two blocks.
     isBehind =
         CatchUpRules.isFarBehind(certificates)
             ? wasBehind || getLedgerAgeMs() > Tuning.MAX_CLOCK_SKEW_MS
-            : wasBehind && (!CatchUpRules.isNearTip(certificates) || hasWaitingSegment());
+            : wasBehind && !CatchUpRules.isNearTip(certificates);
     if (isBehind && !wasBehind) {
       progressMs = replica.getNowMs();
       replayStartMs = progressMs;
@@ -111,10 +110,6 @@ public final class ChainSync {
     }
     context.setReplaying(
         isBehind && replica.getNowMs() - progressMs < 2 * Tuning.MIN_SYNC_TIMEOUT_MS);
-  }
-
-  private boolean hasWaitingSegment() {
-    return !segments.isEmpty() && getLastHeight(segments.lastEntry().getValue()) > getHeight();
   }
 
   private long getLedgerAgeMs() {
