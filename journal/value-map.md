@@ -149,3 +149,19 @@ verifier left 60 of 349, nearly all in limits and in the refusal of unneeded lea
 
 - `random` also promotes its pages to the old generation, which grew the process by 230 MB. A whole node reached 730 MiB at 4 million such keys, and may pass 768 MB before 20 million; that was not run.
 - A transfer needs peers that hold a snapshot of one root for its whole duration, and starts again after an interruption. Skipping the subtrees that the receiver already has would fix both.
+
+## The stored rows
+
+None of this is hashed.
+
+| Row prefix | Content |
+| --- | --- |
+| `0x30` | The root's hash and level, and the range of logs |
+| `0x31` | A log: the leaves that one recent block wrote |
+| `0x32` | A page, by level and least key. It may lack the changes in the logs. |
+| `0x33` | The versions and latest value of a key that was written more than once |
+| `0x34` | The value of an earlier version |
+| `0x35` | A pack: the first records of several keys. One that is replaced stays. |
+
+The logs cover at most 1,024 blocks and 131,072 leaves, and a start replays them. A transfer sends the keys in order, in chunks of up to 1 MiB and one more key or value. Each chunk has a path to the root and
+repeats the last key of the chunk before, so the receiver verifies it on arrival and can ask another peer for it.

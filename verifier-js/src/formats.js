@@ -1,4 +1,5 @@
-// The layouts of docs/reference/protocol.md. Field order is the order of the binary encoding.
+// The layouts of docs/reference/protocol.md and test-vectors/earlier-formats.md.
+// Field order is the order of the binary encoding.
 import { fromHex, toHex } from "./bytes.js";
 import {
   BOOLEAN,
