@@ -1,6 +1,7 @@
 package coop.cirrane.cli.member;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
@@ -164,6 +165,7 @@ class NotificationsTest {
         List<Notification> taken =
             page.notifications().stream().limit(1 + random.nextInt(300)).toList();
         received.addAll(taken);
+        assertTrue(received.size() <= 1_200, "an event was repeated");
         cursor = taken.isEmpty() ? page.nextCursor() : taken.getLast().cursor();
         hasMore = page.hasMore() || !taken.isEmpty();
       }
