@@ -438,6 +438,25 @@ class LeaderTermTest extends ClusterTest {
     assertTrue(delayMs < 1_500, "the proposal took " + delayMs + " ms");
   }
 
+  @ParameterizedTest(name = "viewOffset={0}")
+  @ValueSource(ints = {4, 14, 20})
+  void aRestartUnderLoadEndsNoTerm(int viewOffset) {
+    startCluster();
+    submitForWindows(2);
+    submitUntil(() -> getView() % Views.WINDOW_LENGTH >= viewOffset);
+    SimulatedNode leader = cluster.getLeader();
+    SimulatedNode node = getFollowers().getFirst();
+    node.crash();
+    long startMs = cluster.getWallTimeMs();
+
+    node.start();
+
+    submitUntil(() -> node.getStatus().phase() == ReplicaStatus.Phase.READY);
+    long delayMs = cluster.getWallTimeMs() - startMs;
+    assertTrue(delayMs < 2_500, "the node was ready after " + delayMs + " ms");
+    assertEquals(leader, cluster.getLeader());
+  }
+
   @Test
   void aRestartedNodeKnowsTheSuccessors() {
     startCluster();

@@ -194,7 +194,16 @@ public final class Pacemaker {
     return workMs + delayMs >= timeout.getLeaderLimitMs()
         || workMs + delayMs + notarizationMs >= getWindowLimitMs() - timeout.getAllowanceMs() / 2
         || (windowToEnd >= window.number
-            && context.getNowMs() - window.startMs >= Tuning.MIN_WINDOW_MS);
+            && context.getNowMs() - window.startMs >= Tuning.MIN_WINDOW_MS
+            && !isWindowEndNear());
+  }
+
+  /** Under load, the views of a window run out in time, which needs no change of leader. */
+  private boolean isWindowEndNear() {
+    long remainingCount = Views.getLastView(window.number) + 1 - view;
+    return hasRecentProgress()
+        && clock.getWorkMs() + remainingCount * pace.getMeanGapMs()
+            < timeout.getLeaderLimitMs() - Tuning.HANDOFF_MS / 2;
   }
 
   /**

@@ -37,6 +37,10 @@ public final class ProgressPace {
     return usualGapMs;
   }
 
+  long getMeanGapMs() {
+    return Math.round(meanGapMs);
+  }
+
   /** Returns when the leader owes a heartbeat in this view, or {@code Long.MAX_VALUE}. */
   public long getHeartbeatDueMs() {
     // The first view of a window takes longer, because no block is in flight at its start.
