@@ -1,0 +1,73 @@
+# The cost of executing a block under delayed votes
+
+## Problem
+
+On 600 nodes, counting records took 22% of a follower's replica thread, deciding 21% and commits 16%. The collector took 75 ms of each second. In the [replay benchmark](replay-benchmark.md), copies of tallies were 28% of all allocation.
+They survive until their block is final, so the collector copied them again. A returning node can replay only as fast as it executes.
+
+## Method
+
+`ChainBenchmark` with a node's JVM options, on a chain of 600 voters, 3,000 proposals and 2,200 records a second, and 100,000 open proposals. The figures are microseconds of CPU time per proposal, in three alternating runs on a shared
+2.1 GHz Xeon. With every hardware thread of the machine busy, all of them were up to twice as high. No change alters a hash.
+
+| Build, each on top of the one before | Inputs | Commit | The thread in all | Collector | Bytes allocated |
+| --- | --- | --- | --- | --- | --- |
+| Before | 12.0, 14.6, 12.9 | 4.1, 5.1, 4.5 | 29.3, 36.3, 31.7 | 5.9, 7.1, 6.7 | 28,100 |
+| A pool of tally arrays; weights two columns at a time; a passed decision keeps its proposal | 10.5, 13.7, 11.1 | 3.9, 5.1, 4.1 | 28.0, 36.8, 29.6 | 3.1, 3.7, 3.3 | 16,000 |
+| One pass finds a record's pages | 9.8, 10.8, 9.8 | 4.0, 4.5, 4.0 | 28.0, 30.9, 28.0 | 3.0, 2.9, 3.2 | 15,800 |
+| Separate limits for cold pages and their tallies | 9.6, 10.2, 9.5 | 3.6, 3.7, 3.5 | 27.3, 28.7, 26.9 | 2.9, 3.0, 2.5 | 15,400 |
+
+Decoding stayed at about 4 us and decisions at about 10. The three changes of the second row were not measured apart. Neither were two that this benchmark does not reach: a body is encoded into one buffer of its exact size, and a
+state keeps one reader of its pages, where each record that a leader assessed had searched for all of them again.
+
+## Versions of a tally
+
+| Option | Verdict |
+| --- | --- |
+| One array, with a log per block from which older states subtract | Not built. A block changes a tenth to a fifth of a page's cells, so by arithmetic the logs are a fifth to a third of the copies. Forks and hostile aggregates need a second path. |
+| **Copy, into the array of a version that a commit has replaced** | Chosen. The copy remains, at 6% of the time, and the allocation goes. |
+
+An array is reused only if the committed block itself copied the tally, since no valid state can then share an earlier version. Reusing whenever two versions differ would be wrong: a fork across a boundary can leave a descendant with the
+older object. An abandoned block that still runs reads the replacement.
+
+## Pairs instead of ranges
+
+A record was a list of pages, each with a range of its words. It is now a flat list of pairs of a page and a word, and a direct-mapped table finds the page.
+
+| Inputs, us per proposal, two alternating runs | Ranges | Pairs | Pairs, with the page's fields copied into its editor |
+| --- | --- | --- | --- |
+| 2,200 records a second, on a busy machine | 17.3, 16.3 | 18.2, 17.1 | |
+| 9,800 records a second | 16.3, 19.6 | 15.1, 14.8 | 14.4, 14.4 |
+
+The machine's speed changed during the first run of the last row: relative to the time of the decisions, which is the same work, ranges cost 1.61 and 1.65, and pairs 1.27 and 1.28. Pairs lose 3% where a record has three words per page.
+600 real nodes sign 5,300 to 7,200 records a second, so we took them. The third column needed a second copy of the counting rule for 3%, and was dropped.
+
+## Cold pages
+
+A cold page was charged for its tally whether or not that was loaded. So 32 MiB held the tallies of decided pages, which only a late node touches, and evicted open pages with their terms. Indexing such a page, or any lookup by ID, then read its whole block again:
+4 to 5% of a follower's replica thread on 600 nodes, while the manual backlog aged. A decided page now drops its tally when it turns cold.
+
+## What gained nothing
+
+| Attempt | Result |
+| --- | --- |
+| Reading a sparse word's bytes as one long | 7.4 and 7.2 us of decoding, against 7.0 and 7.2 |
+| The JVM's default limits on inlining | 41 against 48 us in one pair of runs. [The compiler's time](cold-start.md) rules them out. |
+| Staying in a replay while fetched segments wait | A node still left it 2.6 s early. Its next segments wait in its sockets, and so do the certificates that would show its lag. |
+| Entering a replay from a lag of 12 views and 2 s | With 70% of its time taken away, the node never lagged that far, so the run showed nothing. It was not kept. |
+
+## A node with little CPU time
+
+The node was stopped for a part of every 20 ms, for 30 s under `delayed`. Each figure is one run, and the last is the range of the means per second.
+
+| Time stopped | Blocks that it voted on | From a block's time to its commit, ms |
+| --- | --- | --- |
+| 58% | All | 194 to 227 |
+| 70%; 70% on a busier machine; 72% | 66%; 10%; 49% | 244 to 789; 286 to 1,576; 213 to 965 |
+
+Such a node reads its messages in order, so it still verifies and signs blocks whose certificates wait in its sockets. That is about a sixth of its time.
+
+## What stands in the way
+
+The profile is flat. Counting takes about 70 ns per word, 140 words per proposal, of which the copy is a fifth. SHA-256 is 8% of the whole, the map of values 13%, and decoding records 8%. The budget of 8 us for counting is missed by a little at 2,200 records a second,
+and by half at 9,800. Only fewer records change that much. A block without inputs costs about 0.8 ms, a tenth of what its certificates and messages cost.
