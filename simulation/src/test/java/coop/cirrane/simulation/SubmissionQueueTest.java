@@ -3,6 +3,7 @@ package coop.cirrane.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import coop.cirrane.consensus.host.ReplicaConfig;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.block.Block;
@@ -256,6 +257,26 @@ class SubmissionQueueTest extends ClusterTest {
     assertEquals(8_000, blocks.stream().mapToInt(block -> block.header().batchSize()).sum());
     int maxSize = blocks.stream().mapToInt(block -> block.header().batchSize()).max().orElseThrow();
     assertTrue(maxSize > 2 * Tuning.MEMBER_PROPOSALS_PER_BLOCK, maxSize + " proposals");
+  }
+
+  @Test
+  void blocksGrowUnderALongConfiguredInterval() {
+    var config =
+        new ReplicaConfig(300, 0, 400, 32, 4, 16, ReplicaConfig.DEFAULT.partBytes(), List.of());
+    start(createOptions(1, 4).setConfig(config));
+    for (int memberIndex = 0; memberIndex < SimulatedCluster.MEMBER_COUNT; memberIndex++) {
+      List<SignedProposal> proposals = createProposals(memberIndex, 1_500, "1");
+      cluster
+          .getNode(memberIndex % 4)
+          .execute(replica -> proposals.forEach(replica::submitProposal));
+    }
+    advanceSeconds(8);
+    int maxSize =
+        cluster.getInvariants().getBlocks().stream()
+            .mapToInt(block -> block.header().batchSize())
+            .max()
+            .orElseThrow();
+    assertTrue(maxSize > Tuning.MIN_OPENING_WINDOW / 2, maxSize + " proposals");
   }
 
   @Test

@@ -17,7 +17,10 @@ final class OpeningWindow {
    * The window is the load of about this time. It stops growing when the commit latency and half
    * the time between two batches reach it.
    */
-  private static final double TARGET_LATENCY_MS = 500;
+  private static final double MIN_TARGET_LATENCY_MS = 500;
+
+  /** With fewer intervals in the window, each block would be smaller than the one before it. */
+  private static final int MIN_INTERVAL_COUNT = 5;
 
   /** Members exceed their shares only while the blocks that are not final hold less than this. */
   private static final double SPARE_LATENCY_MS = 100;
@@ -41,17 +44,19 @@ final class OpeningWindow {
   record Allowance(int maxCount, int spareCount) {}
 
   private final BlockTree tree;
+  private final double targetLatencyMs;
 
   private double recentLoad;
   private long lastCommitMs = ReplicaContext.NEVER_MS;
 
-  OpeningWindow(BlockTree tree) {
-
+  OpeningWindow(BlockTree tree, int configuredIntervalMs) {
+    targetLatencyMs =
+        Math.max(MIN_TARGET_LATENCY_MS, (double) MIN_INTERVAL_COUNT * configuredIntervalMs);
     this.tree = tree;
   }
 
   void onCommitted(Block block, long nowMs) {
-    recentLoad *= StrictMath.exp((lastCommitMs - nowMs) / TARGET_LATENCY_MS);
+    recentLoad *= StrictMath.exp((lastCommitMs - nowMs) / targetLatencyMs);
     recentLoad += computeLoad(block);
     lastCommitMs = nowMs;
   }
@@ -73,7 +78,7 @@ final class OpeningWindow {
         Math.min(
             Math.max(window - pendingLoad, RESERVED_PROPOSAL_COUNT - pendingProposalCount),
             window / MIN_BLOCK_COUNT);
-    int spareWindow = (int) (recentLoad * SPARE_LATENCY_MS / TARGET_LATENCY_MS);
+    int spareWindow = (int) (recentLoad * SPARE_LATENCY_MS / targetLatencyMs);
     return new Allowance(maxCount, Math.min(spareWindow - pendingLoad, maxCount / 2));
   }
 }

@@ -108,7 +108,7 @@ public final class ProposalPool {
   private boolean isEmptyBlockRequested;
 
   ProposalPool(EpochContext context, BlockTree tree, Runnable onWork) {
-    window = new OpeningWindow(tree);
+    window = new OpeningWindow(tree, context.replica.config().blockIntervalMs());
     int memberCount = context.epoch.snapshot().members().size();
     maxShareRatio = Math.max(0.5, MAX_RATIO_TO_MEAN_MEMBER / Math.max(1, memberCount - 1));
     minMemberShare =
