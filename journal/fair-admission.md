@@ -147,6 +147,35 @@ measured before it was committed. The next run, which had two other fixes too, d
 Not built: while ballots are late, bound the rate of opening by a small multiple of the rate of decisions, so that it grows over seconds; and count
 the spacing of blocks as latency. Prompt votes need the fast growth, and a backlog for manual votes needs a floor.
 
+### Bounds that follow the rate
+
+Two fixed caps remained: 1,280 proposals per block, and a member's share of 128 or 64. Five members are enough to meet the second: the busiest has 44% of the load, and was refused at 6,000/s while the nodes were half idle.
+
+| Change | Reason |
+| --- | --- |
+| A block may take a third of the window, without a cap | The window already follows the drained load |
+| A member may take four times the mean of the others | Below nine members, that is more than half of their sum |
+| It may exceed its share while the blocks in flight hold under 100 ms of the drained load, up to half of a block | A flood then uses spare capacity, and yields before the other members wait. Commits of 600 nodes in three regions take longer, so there the share stays. |
+| The window covers at least five configured block intervals | With an interval of 300 ms, each block was smaller than the one before, down to about 430 proposals |
+
+The cost model gave the limit of 100 ms: 64 nodes in three regions, 3,000/s and a flood of 12,000/s for 5 s, one seed.
+
+| Limit | The others' p50; p99 | Median core |
+| --- | --- | --- |
+| None may exceed its share | 236; 316 ms | 69% |
+| **100 ms** | 247; 339 ms | 70% |
+| 150 ms | 317; 450 ms | 73% |
+
+Five nodes and the generator on four hardware threads, unanimous, steps of 12 s, alternating, with the first three changes together. Other work overloaded the machine during the last two pairs. Cells are decisions a second; failed proposals.
+
+| Offered | Before | After |
+| --- | --- | --- |
+| 6,000/s | 5,161; 5,340. 5,267; 4,903. 5,181; 4,914 | 6,013; 0. 6,029; 0. 6,294; 0 |
+| 9,000/s | 7,770; 10,825. 7,725; 8,010 | 9,388; 0. 8,307; 4,232 |
+| 14,000/s | 6,808; 70,956. 7,109; 63,027 | 10,616; 21,988. **6,274**; 54,657 |
+
+Not built: a window that follows the measured spacing of blocks. Larger blocks lengthen that spacing, so it would grow in an overload until windows time out.
+
 ### Proposals go directly
 
 Single proposals used to pass through the node's block relay while the cluster was loaded. That cost 20 ms of linger and a signature

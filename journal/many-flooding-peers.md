@@ -25,3 +25,6 @@ with one heavy flooder gets a quarter of the queue's time, where it got half.
 
 **What remains.** The flood still slowed commits and ended windows, which was not traced. A node must decrypt and decode a frame to learn that it is useless, and gives
 flooders its idle time. It is then really busy, and can decline to lead.
+
+**Not built: no reads beyond a peer's budget.** An honest leader or relay needs tens of times that budget, and a hundred flooders that each stay within it still fill the thread.
+The transport would have to learn from the replica which peers have a role, or which frames were useless.

@@ -97,3 +97,50 @@ A receipt takes 6,519 bytes alone, and 37,325 on average among the 47. The roofl
   A length before each record would let a reader skip that, for an estimated third of a core among the 47. It was not built, since it changes the format for about 1 ms of a receipt's latency.
 - Signatures are now checked in lists of 32, which lets a caller pass `KnownKeyScheme`. It is not the client's default: it needs a JVM option, 22 MB of tables and seconds of warm-up.
 - A list can fail because of another connection's forged record. A thread that waited for it therefore checks its own items again.
+
+## A list per proposal
+
+**Problem.** The pass did not suffice. On 600 nodes, 2,522 of 150,067 proposals still had no receipt 70 s after the pause, and the receipt threads were again decoding blocks. There were four causes.
+
+| Cause | Evidence |
+| --- | --- |
+| The index of a block held each record's words, and could go only as a whole. One waiting proposal kept the ballots of all decided ones. | The limit held 15 s of the busiest member's blocks |
+| A client has a standby node watch each proposal. That counted as a subscription, and its receipt was never built, so its blocks stayed until the limit or for two minutes. | By reading. Every node is some client's standby. |
+| A receipt thread that was 32 blocks behind skipped blocks, which made later receipts read the disk, which kept it behind | By reading |
+| Reading a block hashed its body and entries, and decoded all its proposals and words | 60% of the backlog's samples |
+
+**Change.** `BallotTracker` scans a block's encoded records, decodes only the words with a tracked number, and appends each ballot to its proposal's list. A list goes 2 s after its receipt, or after a decision that nobody
+awaits. The option had been rejected above because it seemed to repeat the count; it does not, since `RecordSelector` counts the list. The pass uses the same scan. A slow thread reads the blocks that it missed.
+The cache of Merkle nodes covers 65,536 entries in place of 8,192.
+
+`ProofArchiveBenchmark` as above, with 30 lagging nodes. Both versions ran at the same time on four hardware threads of a loaded machine, three runs each; thread CPU time, least and most.
+
+| Case | Before | After |
+| --- | --- | --- |
+| Backlog of 5,101 receipts, subscribed | 3.35 to 3.66 s | 1.00 to 1.22 s |
+| The same, subscribed after the decisions | 4.28 to 4.42 s | 1.89 to 1.94 s |
+| Backlog of 33 receipts, subscribed | 46 to 99 ms | 15 to 25 ms |
+| The same, subscribed after the decisions | 711 to 758 ms | 311 to 341 ms |
+| A prompt receipt at 540/s, subscribed | 89 to 99 us | 71 to 92 us |
+| The same at 4/s | 1.6 to 1.7 ms | **1.7 to 2.0 ms** |
+| A prompt receipt at 540/s, from the disk | 99 to 109 us | **152 to 173 us** |
+| The same at 4/s | 6.0 to 6.2 ms | **10.9 to 12.2 ms** |
+
+The benchmark has neither watches nor a slow thread, so the second and third cause have tests and no figure.
+
+| Step or option | Verdict |
+| --- | --- |
+| The lists alone, with decoded blocks for the pass | 4.1 s for the first row against 6.1 s, in single runs under a higher load |
+| Scans alone for every unprepared receipt | Failed. At 540/s from the disk, each bundle scanned 59 blocks, at 1,281 us per receipt. A block is now indexed at its fifth scan. |
+| References only, and reads of single records from the log | Not built. The log leaves the page cache within the pause, and a part of a block has no checksum. |
+| Send records before the decision, and keep them in the client's table | Not built. The table of the busiest client would hold about 400 MB by arithmetic. |
+
+**Limit.** A late receipt costs 0.2 ms against 0.08 ms, because its records are sent again, and because this pause of 35 s exceeds the limit, now 96 MB: the oldest part takes one pass.
+The memory of the busiest node in a pause therefore rose, while that of a standby fell.
+
+## The client's part of the tail
+
+The guess was that the clients of lagging nodes set the p99 at 600 nodes. The recordings of one run refute it. With each latency replaced by the median of the proposals of the same 20 ms, the p99 fell only from 597 to 593 ms (`cold`),
+from 462 to 441 (`stall`) and from 718 to 703 (`throttle`). Under `delayed`, an expiry's receipt arrived 15 ms after the first client had one of that time, and 90 ms at the p99. The [standby](standby-node.md) was left as it is.
+
+The longest gap of 1,023 ms in `epoch-change` was not the receipts of a new epoch either. It was the first proposal's latency in that step; the gap at the boundary was 274 ms. The scenario now starts the measure at the first receipt.
