@@ -8,7 +8,7 @@ They survive until their block is final, so the collector copied them again. A r
 ## Method
 
 `ChainBenchmark` with a node's JVM options, on a chain of 600 voters, 3,000 proposals and 2,200 records a second, and 100,000 open proposals. The figures are microseconds of CPU time per proposal, in three alternating runs on a shared
-2.1 GHz Xeon. With every hardware thread of the machine busy, all of them were up to twice as high. No change alters a hash.
+2.1 GHz Xeon. With every hardware thread of the machine busy, all of them were up to twice as high. No change alters a hash: the old and the new code also gave the same chains for 36 further seeds of `RandomChainTest`, with three sizes of cache.
 
 | Build, each on top of the one before | Inputs | Commit | The thread in all | Collector | Bytes allocated |
 | --- | --- | --- | --- | --- | --- |
@@ -54,20 +54,22 @@ A cold page was charged for its tally whether or not that was loaded. So 32 MiB 
 | Reading a sparse word's bytes as one long | 7.4 and 7.2 us of decoding, against 7.0 and 7.2 |
 | The JVM's default limits on inlining | 41 against 48 us in one pair of runs. [The compiler's time](cold-start.md) rules them out. |
 | Staying in a replay while fetched segments wait | A node still left it 2.6 s early. Its next segments wait in its sockets, and so do the certificates that would show its lag. |
-| Entering a replay from a lag of 12 views and 2 s | With 70% of its time taken away, the node never lagged that far, so the run showed nothing. It was not kept. |
+| Entering a replay from a lag of 12 views and 2 s | In the last run below, the node never lagged that far, so the run showed nothing. It was not kept. |
 
 ## A node with little CPU time
 
-The node was stopped for a part of every 20 ms, for 30 s under `delayed`. Each figure is one run, and the last is the range of the means per second.
+The node was stopped for a part of every 20 ms, for 30 s under `delayed`. Each row is one run, and the last column is the range of the means per second.
 
-| Time stopped | Blocks that it voted on | From a block's time to its commit, ms |
-| --- | --- | --- |
-| 58% | All | 194 to 227 |
-| 70%; 70% on a busier machine; 72% | 66%; 10%; 49% | 244 to 789; 286 to 1,576; 213 to 965 |
+| Nominal time stopped | CPU time that it got, ms/s | Blocks that it voted on | From a block's time to its commit, ms |
+| --- | --- | --- | --- |
+| 58% | 375, all that it needed | All | 194 to 227 |
+| 70% | 373 | 66% | 244 to 789 |
+| 72% | 355 | 49% | 213 to 965 |
+| 70%, on a busier machine | 338 | 10% | 286 to 1,576 |
 
 Such a node reads its messages in order, so it still verifies and signs blocks whose certificates wait in its sockets. That is about a sixth of its time.
 
 ## What stands in the way
 
-The profile is flat. Counting takes about 70 ns per word, 140 words per proposal, of which the copy is a fifth. SHA-256 is 8% of the whole, the map of values 13%, and decoding records 8%. The budget of 8 us for counting is missed by a little at 2,200 records a second,
-and by half at 9,800. Only fewer records change that much. A block without inputs costs about 0.8 ms, a tenth of what its certificates and messages cost.
+The profile is flat. Counting takes about 60 ns per word, of which the copy is a fifth; by the size of the records, there are about 140 words per proposal. SHA-256 is 8% of the whole, the map of values 13%, and decoding records 8%. The budget of 8 us for counting is missed by a little at 2,200 records a second,
+and by half at 9,800. Only fewer records change that much. A block with two proposals costs about 0.8 ms, a tenth of what its certificates and messages cost.
