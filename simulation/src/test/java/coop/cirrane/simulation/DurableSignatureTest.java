@@ -608,7 +608,7 @@ class DurableSignatureTest extends OffenseTest {
     Schedule schedule = cluster.getSchedule();
     List<SimulatedNode> holders = new ArrayList<>(cluster.getHonestNodes());
     for (int offset = 3; offset <= 5; offset++) {
-      holders.remove(cluster.getNode(schedule.getLeader(window + offset)));
+      holders.remove(cluster.getNode(schedule.drawLeader(window + offset)));
     }
     return holders;
   }

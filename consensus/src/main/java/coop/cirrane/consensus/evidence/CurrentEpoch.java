@@ -40,12 +40,12 @@ public record CurrentEpoch(
   }
 
   /**
-   * Returns the nodes that broadcast the votes which holders forward. It leaves out the leaders of
-   * the nearest windows, which have no time for pairings and broadcasts.
+   * Returns the nodes that broadcast the votes which holders forward. They change with each window,
+   * also during a leader's term, and nodes that are a window apart agree on two of them.
    */
   IntStream streamAggregators() {
     return IntStream.rangeClosed(3, 5)
-        .map(offset -> context.schedule.getLeader(getWindow() + offset));
+        .map(offset -> context.schedule.drawLeader(getWindow() + offset));
   }
 
   boolean isAggregator(int nodeIndex) {

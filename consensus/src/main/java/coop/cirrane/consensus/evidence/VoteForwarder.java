@@ -16,20 +16,22 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Brings together conflicting votes that different nodes hold. A holder sends each vote that
- * disagrees with the chain to three later leaders, which send it to all nodes. Nobody forwards a
- * vote that agrees, so a peer that has missed messages gets the forwarded ones again.
+ * disagrees with the chain to three drawn nodes, which send it to all nodes. Nobody forwards a vote
+ * that agrees, so a peer that has missed messages gets the forwarded ones again.
  */
 final class VoteForwarder {
   /** These three are per maintenance run. Each forwarded vote costs a pairing check. */
@@ -56,6 +58,10 @@ final class VoteForwarder {
   private final Map<Integer, Queue<LogEntry.ForwardedVote>> keptVotes = new TreeMap<>();
   private final Set<String> duePeerIds = new LinkedHashSet<>();
   private final Map<String, Long> resendTimesMsByPeer = new HashMap<>();
+
+  /** By node index. A run serves few signers, so their turns continue in the next one. */
+  private final Map<Integer, Long> forwardTimesMs = new HashMap<>();
+
   private long lastBroadcastMs = ReplicaContext.NEVER_MS;
 
   VoteForwarder(
@@ -152,8 +158,8 @@ final class VoteForwarder {
     for (VoteWindow window : table.getWindows()) {
       window.unconfirmedVotes.removeIf(
           held -> !held.isLate && window.namesCommittedBlock(held.statement));
-      window.unconfirmedVotes.stream()
-          .filter(held -> held.isForwardDue(nowMs, clock) && needsForwarding(window, held))
+      listForwardedVotes(window).stream()
+          .filter(held -> held.isForwardDue(nowMs, clock))
           .forEach(held -> due.add(new Candidate(window, held)));
     }
     due.sort(
@@ -164,12 +170,18 @@ final class VoteForwarder {
     List<LogEntry.ForwardedVote> votes = new ArrayList<>();
     int checkCount = 0;
     int commonCount = 0;
-    for (Candidate next :
-        RoundRobin.interleave(
-            Multimaps.index(due, each -> each.held.signerIndex).asMap().values())) {
+    List<Collection<Candidate>> queues =
+        Multimaps.index(due, each -> each.held.signerIndex).asMap().entrySet().stream()
+            .sorted(
+                Comparator.comparing(
+                    entry -> forwardTimesMs.getOrDefault(entry.getKey(), ReplicaContext.NEVER_MS)))
+            .map(Map.Entry::getValue)
+            .toList();
+    for (Candidate next : RoundRobin.interleave(queues)) {
       if ((!isCommon(next) || commonCount++ < MAX_COMMON_COUNT)
           && checkCount++ < MAX_FORWARDED_COUNT) {
         next.held.markForwarded(nowMs, clock);
+        forwardTimesMs.put(next.held.signerIndex, nowMs);
         next.window
             .findVote(next.held.signerIndex, next.held.statement)
             .flatMap(next.window::verifyVote)
@@ -178,6 +190,30 @@ final class VoteForwarder {
       }
     }
     votes.stream().filter(this::keepVote).forEach(vote -> log.addEntry(vote, false));
+    return votes;
+  }
+
+  /**
+   * A node that has timed out alone can nullify every later view of the window. Its lowest such
+   * vote conflicts with whatever the others do, and stands for them.
+   */
+  private List<HeldVote> listForwardedVotes(VoteWindow window) {
+    List<HeldVote> votes = new ArrayList<>();
+    Map<Integer, HeldVote> nullifyVotesBySigner = new LinkedHashMap<>();
+    for (HeldVote held : window.unconfirmedVotes) {
+      if (!needsForwarding(window, held)) {
+        continue;
+      }
+      if (held.statement.kind() == VoteKind.NULLIFY) {
+        nullifyVotesBySigner.merge(
+            held.signerIndex,
+            held,
+            BinaryOperator.minBy(Comparator.comparingLong(each -> each.statement.view())));
+      } else {
+        votes.add(held);
+      }
+    }
+    votes.addAll(nullifyVotesBySigner.values());
     return votes;
   }
 

@@ -122,7 +122,8 @@ public final class Schedule {
     return terms;
   }
 
-  private int drawLeader(long drawNumber) {
+  /** Returns a node by weight. Unlike the leader of a window, it depends on no finalization. */
+  public int drawLeader(long drawNumber) {
     int slot = Math.floorMod(drawNumber, LEADER_CACHE_SIZE);
     if (cachedDraws[slot] != drawNumber) {
       cachedDraws[slot] = drawNumber;
