@@ -84,20 +84,31 @@ public final class Terms {
    */
   public int getLeader(long window) {
     long termWindow = getTermWindow(window);
+    long cycleStart = getCycleStart(termWindow);
+    long count = cycleStart <= committedWindow ? continuedCount : 0;
+    int leaderIndex = -1;
+    for (long continued : continuedWindows.subSet(cycleStart, termWindow)) {
+      if (!continuedWindows.contains(continued - 1)) {
+        leaderIndex = getTermLeader(getTermWindow(continued), count);
+      }
+      // As in onCommitted, a leader that has the next draw too consumes it.
+      count += leaderIndex == drawLeader.applyAsInt(continued - count) ? 0 : 1;
+    }
+    return getTermLeader(termWindow, count);
+  }
+
+  /** {@code savedDrawCount} counts the earlier windows of the cycle that consumed no draw. */
+  private int getTermLeader(long termWindow, long savedDrawCount) {
     if (termWindow == committedTermWindow && committedView != Views.BASE_VIEW) {
       return committedLeaderIndex;
     }
     if (termWindow == assignedWindow) {
       return assignedLeaderIndex;
     }
-    if (termWindow - committedWindow > MAX_UNCOMMITTED_WINDOW_COUNT) {
-      return drawLeader.applyAsInt(termWindow);
-    }
-    long cycleStart = getCycleStart(termWindow);
     return drawLeader.applyAsInt(
-        termWindow
-            - (cycleStart <= committedWindow ? continuedCount : 0)
-            - continuedWindows.subSet(cycleStart, termWindow).size());
+        termWindow - committedWindow > MAX_UNCOMMITTED_WINDOW_COUNT
+            ? termWindow
+            : termWindow - savedDrawCount);
   }
 
   /**

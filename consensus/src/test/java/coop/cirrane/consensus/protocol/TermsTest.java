@@ -67,6 +67,17 @@ class TermsTest {
   }
 
   @Test
+  void theSuccessorOfALeaderWithTwoDrawsIsTheSameBeforeAndAfterItsNextCommit() {
+    Terms repeating = new Terms(drawNumber -> drawNumber < 2 ? 0 : 1);
+    repeating.onFinalized(RENEWAL_OFFSET);
+    repeating.onCommitted(RENEWAL_OFFSET, 0);
+    assertEquals(1, repeating.getLeader(2));
+
+    repeating.onCommitted(Views.getFirstView(1), 0);
+    assertEquals(1, repeating.getLeader(2));
+  }
+
+  @Test
   void everyTermEndsWithItsCycle() {
     for (long window = 0; window < Terms.CYCLE_WINDOW_COUNT; window++) {
       assertEquals(0, terms.getLeader(window));

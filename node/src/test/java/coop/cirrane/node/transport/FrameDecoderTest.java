@@ -72,7 +72,7 @@ class FrameDecoderTest {
   void anotherProtocolVersionNamesTheNodeToUpgrade() {
     ByteBuf input = Unpooled.buffer().writeInt(0).writeByte(2).writeByte(0);
     assertEquals(
-        "the peer speaks version 2 of the peer protocol, and this node version 4; upgrade the peer",
+        "the peer speaks version 2 of the peer protocol, and this node version 5; upgrade the peer",
         assertThrows(DecodingException.class, () -> new FrameDecoder().decode(input, 0))
             .getMessage());
   }
