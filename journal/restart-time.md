@@ -33,3 +33,17 @@ After its catch-up a node evaluated its policy on 100,000 old proposals, for 3 s
 These three now share `BackgroundBudget`: what the process leaves of 80% of its cores, and at least a tenth of one. An open page within 60 s of its opening or its deadline is exempt, since a proposal may be waiting for this node.
 
 Queries and the scrubber stay outside it, at a nice value of 4. A query can be a late receipt, and a scrub is one step of a segment every five minutes.
+
+## On 22 one-core nodes
+
+With the changes above and the faster execution of the same day, the heaviest node was stopped and started under `delayed` at 3,000/s, on an otherwise idle machine with 32 cores.
+It was ready after 10.6, 10.8 and 9.6 s, and no proposal failed.
+
+| Phase | Seconds |
+| --- | --- |
+| `devnet start` on the node's core, then the node's start until its API listens | 5.1 to 5.5 |
+| The replay | 3.8 to 3.9 |
+| The end of the fence's window, which consensus votes need and ballots do not | 0.3 to 1.2 |
+
+The node used 2.1 s in its main thread, 2.7 s in the replica and 2.7 s in the compilers. Without code in the startup cache, which JDK 25 cannot store, the goal of 4 s is out of reach.
+A fence that is submitted during the replay would hide the last phase. It was not built: the policy's scan would then compete with the replay, and a node that is far behind would escalate a stale fence every second.

@@ -16,7 +16,11 @@ import java.util.concurrent.Executors;
 final class LibraryPreloader implements AutoCloseable {
   private final ExecutorService threads = Executors.newCachedThreadPool();
 
-  LibraryPreloader() {
+  LibraryPreloader(List<String> arguments) {
+    // This command rarely verifies a signature, and shares its cores with the nodes that it starts.
+    if (arguments.indexOf("devnet") == 0) {
+      return;
+    }
     var scheme = NativeSignatureScheme.INSTANCE;
     threads.submit(() -> Json.parse("{}", JsonNode.class));
     threads.submit(

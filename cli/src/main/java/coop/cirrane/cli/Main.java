@@ -95,7 +95,7 @@ public final class Main {
           .thenRun(() -> System.exit(ExitCode.UNAVAILABLE));
     }
     int exitCode;
-    try (var _ = new LibraryPreloader()) {
+    try (var _ = new LibraryPreloader(List.of(arguments))) {
       exitCode =
           execute(
               new PrintWriter(System.out, true, StandardCharsets.UTF_8),

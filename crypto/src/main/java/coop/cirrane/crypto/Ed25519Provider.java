@@ -28,7 +28,7 @@ final class Ed25519Provider {
   private static final byte[] PKCS8_PREFIX =
       HexFormat.of().parseHex("302e020100300506032b657004220420");
 
-  private static final Provider PROVIDER = loadProvider();
+  static final Provider PROVIDER = loadProvider();
 
   /** Keyed by value, because each decoded proposal carries a new instance of its member's key. */
   private static final LoadingCache<Ed25519PublicKey, Optional<PublicKey>> IMPORTED_KEYS =

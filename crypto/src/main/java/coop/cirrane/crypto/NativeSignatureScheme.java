@@ -1,5 +1,6 @@
 package coop.cirrane.crypto;
 
+import java.security.Provider;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,11 @@ import java.util.Optional;
  */
 public enum NativeSignatureScheme implements SignatureScheme {
   INSTANCE;
+
+  /** Returns the native library's provider, which also has ECDSA. */
+  public static Provider getProvider() {
+    return Ed25519Provider.PROVIDER;
+  }
 
   /**
    * Accepts (R, S) exactly if {@link #isValidKey} holds for A, S is less than the group order, and

@@ -2,6 +2,7 @@ package coop.cirrane.node.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import coop.cirrane.crypto.NativeSignatureScheme;
 import io.netty.handler.ssl.SslContext;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -72,7 +73,11 @@ public final class TlsKeyPairs {
     if (algorithm == null) {
       return true;
     }
-    Signature signature = Signature.getInstance(algorithm);
+    // The JDK's ECDSA would run in the interpreter, and delay each start of a node.
+    Signature signature =
+        publicKey.getAlgorithm().equals("EC")
+            ? Signature.getInstance(algorithm, NativeSignatureScheme.getProvider())
+            : Signature.getInstance(algorithm);
     // Netty can return a key of Bouncy Castle, which the JDK's provider refuses.
     signature.initSign(
         KeyFactory.getInstance(publicKey.getAlgorithm())
