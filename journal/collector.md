@@ -138,7 +138,7 @@ The savings are computed from the heap dumps, and were not measured singly. The 
 On 600 nodes under `delayed`, a node had 917 MB and its collector took 75 ms a second. One real follower among 599 emulated peers showed why: 134 MB were live in a heap of 442.
 About 28 MB survived each young collection, mostly tallies and decoded records in flight. The survivor space held 16, so 30 MB a second were promoted and died at once.
 
-Tallies now reuse their arrays, and the young generation has 128 MB. The marking threshold is adaptive again: a fixed share of the heap does not allow for the young generation, and grows with the heap that it should bound.
+Tallies now reuse their arrays. We also tried a larger young generation with an adaptive marking threshold.
 Single runs with 100,000 open proposals, on a busy machine:
 
 | Young generation, threshold | Collector, ms/s | Pauses a second | Heap, MB |
@@ -146,7 +146,11 @@ Single runs with 100,000 open proposals, on a busy machine:
 | 64 MB, 80%, before the reuse | 76 | 2.7 | 442 |
 | 64 MB, 80% | 22 | 1.6 | 358 |
 | 160 MB, adaptive from 55% | 10 | 0.6 | 406 |
-| **128 MB, adaptive from 45%** | Not taken | 0.8 | 322 |
+| 128 MB, adaptive from 45% | Not taken | 0.8 | 322 |
 
 The last row had 618 MB resident: heap 322, startup cache 85, `malloc` with the proposals and RocksDB 73, other anonymous memory 68, libraries 34 and compiled code 30.
 While it replayed a pause of 30 s, the heap reached 447 MB and the process 771.
+
+**That failed on 600 machines, and was reverted.** The heap grew to 780 MB for 236 MB of live data, against 500 MB in the run before, and pauses doubled to a mean of 37 ms; other changes made that run slower too.
+Real blocks were twice as large as the emulated ones, so about 55 MB were in flight and the survivor space overflowed again. Marking ran without a break, and a cycle lasts about ten collections
+however far apart they are. It thus took 8 s in place of 4, and twice as much garbage outlived it.
