@@ -142,8 +142,15 @@ reach the leader about 100 ms after it, and so miss the next block at 70 ms.
 | --- | --- |
 | A block as soon as pooled ballots decide a batch | The first trigger is the 67% threshold, so the 80% one waits for a further block. Single records have no such moment |
 | A controller on the followers' load, by the clock probe | Light nodes are the slow ones, and the probe asks heavy ones |
-| **50 ms at 600 nodes, rising to 120 ms as the leader's replica goes from 55% to fully busy** | Chosen. That load includes a follower's work, and needs no message |
+| 50 ms at 600 nodes, and 110 ms allowed for a notarization | Tried in `31e20bc7`, and worse (below) |
+| **70 ms, rising to 120 ms as the leader's replica goes from 55% to fully busy** | Chosen. That load includes a follower's work, and needs no message |
 
-The allowance for a notarization rose from 90 to 110 ms. Prompt ones took about 100, so the old value added 10 ms to every interval.
+The guess was that warm leaders had removed the reason for 70 ms. But the limit is the slower followers, which the leader's load does not show. One run each, on two clusters, of which the second
+was 10 to 15% slower per unit of work; other changes lie between them.
+
+| Least interval | Blocks/s | Median follower's core | From sending to the commit | Unanimous p50; p99 | Independent p99 |
+| --- | --- | --- | --- | --- | --- |
+| 70 ms | 11.9 | 0.40 | 133 ms | 398; 597 ms | About 520 ms |
+| 50 ms | 16.0 | 0.52 | 179 ms | 441; 636 ms | 6,354 ms |
 
 BLS needed no change. In the profile of unanimous votes, certificates took 9% of a follower's replica thread, about 1.5 ms per block, and its signer thread 1.2 ms per block.

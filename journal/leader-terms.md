@@ -86,6 +86,9 @@ Not built: a preference for the central region, which would save about 20 ms twi
   the second draw again and again, and halted all inputs (seed 11027967). We had seen the ambiguity, and wrongly thought that it allowed one repeat. The draw is now consumed whenever it explains the leader.
 - **Two ways to keep a node from objecting**, found by reading. A node stayed silent while it held the leader's nullify vote, which a leader could send to it alone in every window. And a
   fence, which is repeated each second, never became old enough.
+- **One threshold under every load.** On 600 nodes with delayed votes (`31e20bc7`), one objection ended a term of 88 s. The change took up to 1.1 s, since slow nodes declined, and left a backlog. Every
+  successor then got an objection after 1.25 s, changes took 23 to 44% of the time, and the ledger made 4 blocks a second until the run ended. A node now waits 5 s, in a term of that age, after
+  large blocks were over a timeout old at their commit. A faulty leader can feign that, and so omit an input for 6 s.
 - **A successor's parts were accepted at any time.** It could occupy the views into which the term was continued. Nodes now take them once the term is ending.
 - **A node that jumped ahead by a notarization** took itself for the leader, by the plain draw, and nullified. It now waits for a block of the term.
 - **Ending a contested term by time alone** put its end into the last 8 views at 45 ms per block. The simulated gap was 85 to 113 ms, against at most 80.

@@ -81,10 +81,11 @@ public final class Replica {
    * rate.
    */
   public Optional<Rejection> submitProposal(SignedProposal proposal, boolean isLowRate) {
-    getLoop().getShared().clientShare.onProposalSubmitted();
     Optional<Rejection> rejection =
         submitToOutbox(outbox -> outbox.addProposal(proposal, isLowRate));
-    if (rejection.isPresent() && rejection.get().code() == Rejection.Code.OVERLOADED) {
+    if (rejection.isEmpty()) {
+      getLoop().getShared().clientShare.onProposalAccepted();
+    } else if (rejection.get().code() == Rejection.Code.OVERLOADED) {
       getLoop().getInstance().objector.onProposalRefused();
     }
     return rejection;

@@ -458,6 +458,38 @@ class LeaderTermTest extends ClusterTest {
   }
 
   @Test
+  void inABacklogATermThatOmitsAnInputLastsFiveSeconds() {
+    start(createOptions(1, 4));
+    rotateUntilSuccessorDiffers();
+    SimulatedNode leader = cluster.getLeader();
+    SimulatedNode node = getFollowers().getFirst();
+    SimulatedNode busyNode = getFollowers().getLast();
+    // The node sees every commit this much later after the block's time.
+    node.setClockOffsetMs(500);
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, receiver, message) ->
+                !(sender.equals(node)
+                    && receiver.equals(leader)
+                    && message instanceof Message.InputSubmission));
+    SignedProposal omitted =
+        client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME);
+    node.execute(replica -> replica.submitProposal(omitted));
+    long startMs = cluster.getWallTimeMs();
+
+    for (int count = 0; count < 700 && client.findOutcome(omitted).isEmpty(); count++) {
+      SignedProposal large =
+          client.createProposal(ProposalType.DISPATCH_RULE, "key", "1".repeat(16_000), LIFETIME);
+      busyNode.execute(replica -> replica.submitProposal(large));
+      cluster.advanceTime(Duration.ofMillis(10));
+    }
+
+    long delayMs = cluster.getWallTimeMs() - startMs;
+    assertTrue(delayMs > 5_000 && delayMs < 6_000, "the proposal took " + delayMs + " ms");
+  }
+
+  @Test
   void aRestartedNodeKnowsTheSuccessors() {
     startCluster();
     submitForWindows(2);

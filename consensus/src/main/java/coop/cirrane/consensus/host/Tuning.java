@@ -67,6 +67,9 @@ public final class Tuning {
   /** The least block interval is this, plus 1 ms per {@link #NODES_PER_INTERVAL_MS} nodes. */
   public static final long MIN_BLOCK_INTERVAL_MS = 25;
 
+  /** Caps that sum. At 600 nodes, 50 ms saturated the slower followers and raised the latency. */
+  public static final long LARGE_CLUSTER_BLOCK_INTERVAL_MS = 70;
+
   /** The interval of a leader without idle time. See journal/block-pacing.md. */
   public static final long MAX_BLOCK_INTERVAL_MS = 120;
 
@@ -77,7 +80,7 @@ public final class Tuning {
   public static final int MIN_LOADED_PERCENT = 15;
 
   /** From a build to its notarization in the reference network, while cores have time to spare. */
-  public static final long PROMPT_NOTARIZATION_MS = 110;
+  public static final long PROMPT_NOTARIZATION_MS = 90;
 
   /** {@link #HANDOFF_MS} for a window that ends by its views. */
   public static final int HANDOFF_VIEW_COUNT = 5;
@@ -86,7 +89,7 @@ public final class Tuning {
   public static final int SMALL_BLOCK_BYTES = 2 << 10;
 
   /** Each block costs a collector a message from every node. */
-  public static final int NODES_PER_INTERVAL_MS = 24;
+  public static final int NODES_PER_INTERVAL_MS = 10;
 
   // Escalation.
 

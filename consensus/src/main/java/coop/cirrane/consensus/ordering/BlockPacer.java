@@ -62,7 +62,9 @@ final class BlockPacer {
     int configuredMs = context.replica.config().blockIntervalMs();
     return configuredMs > 0
         ? configuredMs
-        : Tuning.MIN_BLOCK_INTERVAL_MS + context.getNodeCount() / Tuning.NODES_PER_INTERVAL_MS;
+        : Math.min(
+            Tuning.LARGE_CLUSTER_BLOCK_INTERVAL_MS,
+            Tuning.MIN_BLOCK_INTERVAL_MS + context.getNodeCount() / Tuning.NODES_PER_INTERVAL_MS);
   }
 
   /** Returns whether a further block must wait for a notarization, however long that takes. */
@@ -80,7 +82,7 @@ final class BlockPacer {
     long excessCount = unnotarizedCount + 1 - context.replica.config().pipelineDepth();
     long intervalMs = getBlockIntervalMs();
     if (isLastBlockSmall && excessCount <= 0) {
-      return Math.clamp(Tuning.MIN_BLOCK_INTERVAL_MS / 2, intervalMs * 2 / 5, intervalMs / 2);
+      return Math.clamp(Tuning.MIN_BLOCK_INTERVAL_MS / 2, intervalMs / 3, intervalMs / 2);
     }
     // Late notarizations show busy cores, which fewer blocks relieve.
     long extraMs = Math.round(meanNotarizationMs - Tuning.PROMPT_NOTARIZATION_MS) / 2;
@@ -147,7 +149,10 @@ final class BlockPacer {
     readUntilMs = context.getNowMs() + getBlockIntervalMs() / 4;
     builtMsByView.put(block.view(), startMs);
 
-    isLastBlockSmall = block.getBodyByteCount() < Tuning.SMALL_BLOCK_BYTES;
+    // An empty block after a large one shows that a backlog has excluded the inputs.
+    if (!block.header().hasEmptyBody()) {
+      isLastBlockSmall = block.getBodyByteCount() < Tuning.SMALL_BLOCK_BYTES;
+    }
   }
 
   void onBlockSent() {

@@ -14,7 +14,7 @@ public final class ClientShare {
   private double ownCount;
   private double totalCount;
 
-  public void onProposalSubmitted() {
+  public void onProposalAccepted() {
     ownCount++;
   }
 
