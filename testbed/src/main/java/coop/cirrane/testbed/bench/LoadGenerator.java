@@ -134,8 +134,10 @@ final class LoadGenerator {
       }
     }
     clock.sleepUntil(settings.getMeasuredEndUs());
-    if (!pendingPermits.tryAcquire(
+    if (pendingPermits.tryAcquire(
         MAX_PENDING_COUNT, timeout.plus(COMPLETION_MARGIN).toMillis(), TimeUnit.MILLISECONDS)) {
+      pendingPermits.release(MAX_PENDING_COUNT); // The progress line counts the missing permits.
+    } else {
       errorCounts.put(
           "not_completed", (long) MAX_PENDING_COUNT - pendingPermits.availablePermits());
     }

@@ -1,11 +1,10 @@
 package coop.cirrane.testbed.replay;
 
-import coop.cirrane.consensus.protocol.SubmittedRecord;
-
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Schedule;
+import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.consensus.protocol.Terms;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
@@ -371,7 +370,8 @@ final class EmulatedCluster {
         statistics.addEvent("ballot");
         for (SubmittedRecord sent : records.records()) {
           // The anchor is the newest opening that the record votes on.
-          long lagMs = receivedMs - sentMsByHeight.getOrDefault(sent.record().anchor().height(), receivedMs);
+          long lagMs =
+              receivedMs - sentMsByHeight.getOrDefault(sent.record().anchor().height(), receivedMs);
           if (lagMs < TIMELY_VOTE_MS) {
             statistics.addEvent("ballot_on_new_block");
           }
