@@ -156,7 +156,7 @@ Two fixed caps remained: 1,280 proposals per block, and a member's share of 128 
 | A block may take a third of the window, without a cap | The window already follows the drained load |
 | A member may take four times the mean of the others | Below nine members, that is more than half of their sum |
 | It may exceed its share while the blocks in flight hold under 100 ms of the drained load, up to half of a block | A flood then uses spare capacity, and yields before the other members wait. Commits of 600 nodes in three regions take longer, so there the share stays. |
-| The window covers at least five configured block intervals | With an interval of 300 ms, each block was smaller than the one before, down to about 430 proposals |
+| The window covers at least five configured block intervals, and its floor grows with it | With an interval of 300 ms, each block was smaller than the one before, down to about 430 proposals |
 
 The cost model gave the limit of 100 ms: 64 nodes in three regions, 3,000/s and a flood of 12,000/s for 5 s, one seed.
 

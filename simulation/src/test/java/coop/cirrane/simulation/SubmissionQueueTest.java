@@ -276,7 +276,7 @@ class SubmissionQueueTest extends ClusterTest {
             .mapToInt(block -> block.header().batchSize())
             .max()
             .orElseThrow();
-    assertTrue(maxSize > Tuning.MIN_OPENING_WINDOW / 2, maxSize + " proposals");
+    assertTrue(maxSize > Tuning.MIN_OPENING_WINDOW, maxSize + " proposals");
   }
 
   @Test

@@ -73,7 +73,8 @@ final class OpeningWindow {
       pendingLoad += computeLoad(pending.block());
       pendingProposalCount += pending.header().batchSize();
     }
-    int window = Math.max(Tuning.MIN_OPENING_WINDOW, (int) recentLoad);
+    double minLoad = Tuning.MIN_OPENING_WINDOW * targetLatencyMs / MIN_TARGET_LATENCY_MS;
+    int window = (int) Math.max(minLoad, recentLoad);
     int maxCount =
         Math.min(
             Math.max(window - pendingLoad, RESERVED_PROPOSAL_COUNT - pendingProposalCount),
