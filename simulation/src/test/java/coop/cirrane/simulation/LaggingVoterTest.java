@@ -109,10 +109,22 @@ class LaggingVoterTest extends CastingClusterTest {
   @Test
   void signsNothingOnPagesWhoseDeadlinesHavePassed() {
     startLagging();
-    submitProposals(LAG_MS + 1_000, Duration.ofMillis(LAG_MS / 2));
+    submitProposals(2 * LAG_MS, Duration.ofMillis(LAG_MS / 2));
     int signedCount = node.getProcess().getSignedRecordCount();
     submitProposals(LAG_MS, Duration.ofMillis(LAG_MS / 2));
     assertEquals(signedCount, node.getProcess().getSignedRecordCount());
+  }
+
+  @Test
+  void votesOnDecidedProposalsOnlyOnceItHasCaughtUp() {
+    startLagging();
+    setChoice(Choice.YES, 3);
+    submitProposals(2 * LAG_MS, LIFETIME);
+    List<SignedProposal> proposals = submitProposals(1_000, LIFETIME);
+    submitProposals(2 * LAG_MS, LIFETIME);
+    proposals.forEach(proposal -> assertEquals(Choice.BLANK, getRecordedChoice(node, proposal)));
+    cluster.getNetwork().heal();
+    assertRecorded(Choice.YES, node, proposals);
   }
 
   @Test

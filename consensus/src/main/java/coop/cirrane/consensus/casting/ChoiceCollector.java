@@ -6,24 +6,28 @@ import coop.cirrane.consensus.host.PagePolicy;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.range.ChoiceWords;
 import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.ledger.engine.BlockOutcome;
 import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.ledger.engine.TokenBucket;
 import coop.cirrane.ledger.page.PageView;
+import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
  * Fills {@link OwnChoices}. The policy is asked about a new page before its block is final, or at
- * its commit if the node lags. Every other page, such as all those from before the start, is
- * visited once by a scan of the final state: where the tally is blank, the choice comes from the
- * journal, and else from the policy.
+ * its commit. A lagging node asks only about the proposals that stay open. Every other page, such
+ * as all those from before the start, is visited once by a scan of the final state: where the tally
+ * is blank, the choice comes from the journal, and else from the policy.
  */
 final class ChoiceCollector {
   private static final int OPEN_PAGES_PER_STEP = 64;
@@ -32,14 +36,20 @@ final class ChoiceCollector {
   /** A page counts as one more for each such number of proposals. */
   private static final int PROPOSALS_PER_PAGE = 128;
 
+  /** A proposal that is open for this long in block time may need a lagging node's ballot. */
+  private static final long STALLED_AGE_MS = 1_500;
+
+  private static final int MAX_REPLAYED_OPENING_COUNT = 1_024;
+
   private final OwnChoices choices;
   private final OwnFence fence;
   private final PageScan openScan = new PageScan(ChoiceCollector::findOpenPage);
 
-  /**
-   * Replayed pages whose deadlines have passed by this node's clock. They await the replay's end.
-   */
-  private final PageScan overdueScan = new PageScan(ChoiceCollector::findOpenPage);
+  /** The pages that this node has committed while it lagged. They await the end of that. */
+  private final PageScan replayedScan = new PageScan(ChoiceCollector::findOpenPage);
+
+  /** The blocks of {@link #replayedScan} that are younger than {@link #STALLED_AGE_MS}. */
+  private final Queue<BlockHeader> replayedOpenings = new ArrayDeque<>();
 
   private final PageScan decidedScan = new PageScan(EngineState::findPage);
   private final Supplier<CastingEpoch> getEpoch;
@@ -62,12 +72,12 @@ final class ChoiceCollector {
   }
 
   boolean hasUnvisitedPages() {
-    return !openScan.isEmpty() || !overdueScan.isEmpty() || !decidedScan.isEmpty();
+    return !openScan.isEmpty() || !replayedScan.isEmpty() || !decidedScan.isEmpty();
   }
 
   boolean hasUnvisitedOpenPages() {
     return !openScan.isEmpty()
-        || !overdueScan.isEmpty()
+        || !replayedScan.isEmpty()
         || (pendingReadCount > 0 && isReadingOpenPages);
   }
 
@@ -83,24 +93,51 @@ final class ChoiceCollector {
     long firstNumber = state.nextNumber() - outcome.block().header().batchSize();
     addRange(endNumber, firstNumber);
     endNumber = state.nextNumber();
-    if (isAsked || firstNumber == endNumber) {
-      return;
+    boolean canAsk = fence.isLatestIn(state) && choices.getByteCount() < OwnChoices.MAX_BYTES / 2;
+    boolean isLagging = getEpoch.get().isLagging();
+    if (!isAsked && firstNumber < endNumber) {
+      if (!canAsk) {
+        addRange(firstNumber, endNumber);
+      } else if (isLagging) {
+        replayedScan.addRange(firstNumber, endNumber);
+        decidedScan.addRange(firstNumber, endNumber);
+        replayedOpenings.add(outcome.block().header());
+      } else {
+        askAboutNewPage(state.findPage(firstNumber).orElseThrow(), state, nodeIndex, _ -> true);
+      }
     }
-    if (!fence.isLatestIn(state) || choices.getByteCount() >= OwnChoices.MAX_BYTES / 2) {
-      addRange(firstNumber, endNumber);
-      return;
-    }
-    PageView view = state.findPage(firstNumber).orElseThrow();
-    long wallTimeMs = getEpoch.get().context().replica.host().getWallTimeMs();
-    if (view.layout().findNextDeadlineMs(wallTimeMs) == Long.MAX_VALUE) {
-      overdueScan.addRange(firstNumber, endNumber);
-      decidedScan.addRange(firstNumber, endNumber);
+    if (canAsk && isLagging) {
+      askAboutStalledProposals(state, nodeIndex);
     } else {
-      // The page follows this process's fence, so the journal has no choice on it.
-      PageChoices page = choices.getOrCreateFinalPage(view);
-      askPolicy(page, view, state, nodeIndex);
-      choices.settlePage(page, state, nodeIndex);
+      replayedOpenings.clear();
     }
+  }
+
+  /** The clock only postpones a proposal, since {@link #replayedScan} visits its page again. */
+  private void askAboutStalledProposals(EngineState state, int nodeIndex) {
+    long wallTimeMs = getEpoch.get().context().replica.host().getWallTimeMs();
+    while (!replayedOpenings.isEmpty()
+        && (state.timestampMs() - replayedOpenings.element().timestampMs() >= STALLED_AGE_MS
+            || replayedOpenings.size() > MAX_REPLAYED_OPENING_COUNT)) {
+      long number = replayedOpenings.remove().extension().orElseThrow().firstProposalNumber();
+      PageView view = state.findPage(number).orElse(null);
+      if (view != null && view.layout().firstNumber() == number && view.hasOpenProposals()) {
+        askAboutNewPage(
+            view,
+            state,
+            nodeIndex,
+            position ->
+                view.isOpen(position) && view.layout().getDeadlineMs(position) >= wallTimeMs);
+      }
+    }
+  }
+
+  /** Requires a final page that follows this process's fence, so the journal adds no choice. */
+  private void askAboutNewPage(
+      PageView view, EngineState state, int nodeIndex, IntPredicate isSelected) {
+    PageChoices page = choices.getOrCreateFinalPage(view);
+    askPolicy(page, view, state, nodeIndex, isSelected);
+    choices.settlePage(page, state, nodeIndex);
   }
 
   private void addRange(long firstNumber, long toNumber) {
@@ -116,13 +153,17 @@ final class ChoiceCollector {
       EngineState state = outcome.state();
       PageView view = state.findPage(state.nextNumber() - 1).orElseThrow();
       PageChoices page = choices.addOpening(view);
-      askPolicy(page, view, state, nodeIndex);
+      askPolicy(page, view, state, nodeIndex, _ -> true);
       choices.enqueuePage(page, view);
     }
   }
 
-  private void askPolicy(PageChoices page, PageView view, EngineState state, int nodeIndex) {
-    BitSet positions = page.listBlankPositions(view, nodeIndex, state.timestampMs());
+  private void askPolicy(
+      PageChoices page, PageView view, EngineState state, int nodeIndex, IntPredicate isSelected) {
+    BitSet positions = new BitSet();
+    page.listBlankPositions(view, nodeIndex, state.timestampMs()).stream()
+        .filter(isSelected)
+        .forEach(positions::set);
     if (!positions.isEmpty()) {
       PagePolicy policy = getEpoch.get().context().replica.policy();
       ChoiceVector decided = policy.decidePage(view, (BitSet) positions.clone(), state);
@@ -167,7 +208,10 @@ final class ChoiceCollector {
     return -1;
   }
 
-  /** Visits the next open pages, or, once none is left and no replay runs, a few decided ones. */
+  /**
+   * Visits the next open pages, or, once none is left and the node does not lag, a few decided
+   * ones.
+   */
   void scanIfDue() {
     CastingEpoch epoch = getEpoch.get();
     long nowMs = epoch.context().getNowMs();
@@ -176,14 +220,14 @@ final class ChoiceCollector {
     }
     nextStepMs = nowMs + Tuning.TICK_INTERVAL_MS / 2;
     if (choices.getByteCount() < OwnChoices.MAX_BYTES / 2) {
-      boolean isOverdueNext = openScan.isEmpty() && !epoch.context().isReplaying();
-      scanPages(epoch, isOverdueNext ? overdueScan : openScan, OPEN_PAGES_PER_STEP, _ -> true);
+      boolean isReplayedNext = openScan.isEmpty() && !epoch.isLagging();
+      scanPages(epoch, isReplayedNext ? replayedScan : openScan, OPEN_PAGES_PER_STEP, _ -> true);
     }
     isReadingOpenPages = pendingReadCount > 0;
     if (openScan.isEmpty()
-        && overdueScan.isEmpty()
+        && replayedScan.isEmpty()
         && pendingReadCount == 0
-        && !epoch.context().isReplaying()
+        && !epoch.isLagging()
         && choices.getQueue(TokenBucket.BACKLOG).isEmpty()
         && choices.getByteCount() < OwnChoices.MAX_BYTES / 4) {
       scanPages(epoch, decidedScan, DECIDED_PAGES_PER_STEP, view -> !view.hasOpenProposals());
@@ -238,7 +282,8 @@ final class ChoiceCollector {
     importChoices(
         scanned,
         journaled.get(),
-        (page, view) -> askPolicy(page, view, epoch.getFinalizedState(), epoch.getSelfIndex()));
+        (page, view) ->
+            askPolicy(page, view, epoch.getFinalizedState(), epoch.getSelfIndex(), _ -> true));
     if (pendingReadCount == 0) {
       epoch.context().requestAdvance();
     }
