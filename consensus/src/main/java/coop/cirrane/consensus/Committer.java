@@ -103,6 +103,7 @@ final class Committer {
     shared.offenses.onCommitted(executed);
 
     shared.blockClock.onCommitted();
+    shared.backlog.onCommitted(block);
     shared.clientShare.onCommitted(block.header().batchSize());
     shared.fence.onCommitted(executed, head.isPresent());
     shared.recovery.onCommitted(block, head);

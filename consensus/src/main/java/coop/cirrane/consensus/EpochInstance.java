@@ -102,7 +102,9 @@ final class EpochInstance {
     pacemaker =
         new Pacemaker(context, certificates, tree, shared.viewTimeout, shared.windowHistory);
     certificateReceiver = new CertificateReceiver(context, shared, certificates, pacemaker);
-    availability = new Availability(context, certificates, shared.clockProbe, shared.clientShare);
+    availability =
+        new Availability(
+            context, certificates, shared.clockProbe, shared.clientShare, shared.backlog);
     fetcher = new BlockFetcher(context, certificates, tree, pacemaker);
     relay = new Relay(context, certificates, tree, availability);
     receiver =

@@ -6,6 +6,7 @@ import coop.cirrane.consensus.evidence.OffenseDetector;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.StepDelays;
 import coop.cirrane.consensus.mempool.Outbox;
+import coop.cirrane.consensus.pacing.BacklogMonitor;
 import coop.cirrane.consensus.pacing.BlockClock;
 import coop.cirrane.consensus.pacing.ClientShare;
 import coop.cirrane.consensus.pacing.ClockProbe;
@@ -35,6 +36,7 @@ final class SharedComponents {
   final ViewTimeout viewTimeout;
   final WindowHistory windowHistory = new WindowHistory();
   final ClientShare clientShare = new ClientShare();
+  final BacklogMonitor backlog;
   final ForkDetector forkDetector;
   final ChainSync chainSync;
   final OffenseDetector offenses;
@@ -59,6 +61,7 @@ final class SharedComponents {
     delays = new StepDelays(replica.host(), replica.config().viewTimeoutMs());
 
     viewTimeout = new ViewTimeout(replica.config().viewTimeoutMs());
+    backlog = new BacklogMonitor(replica);
     blockClock = new BlockClock(replica);
     clockProbe = new ClockProbe(replica, viewTimeout, delays, blockClock);
     forkDetector = new ForkDetector(replica, this::reportFork);

@@ -37,7 +37,12 @@ final class PartStore {
       @Nullable BodySegment segment,
       Supplier<Boolean> signatureCheck,
       long receivedMs,
-      int memoryBytes) {}
+      int memoryBytes) {
+    /** After its block's commit, a part is only served. */
+    HeldPart withoutSegment() {
+      return new HeldPart(part, null, () -> false, receivedMs, part.payload().length);
+    }
+  }
 
   private static final class WindowParts {
     final SequencedMap<PartId, HeldPart> parts = new LinkedHashMap<>();
@@ -108,6 +113,11 @@ final class PartStore {
     unverifiedIds.removeIf(id -> isObsolete.test(id.view()));
     for (WindowParts window : partsByWindow.values()) {
       window.parts.keySet().removeIf(id -> isObsolete.test(id.view()));
+      window.parts.replaceAll(
+          (id, held) ->
+              held.segment() != null && id.view() <= certificates.getCommittedView()
+                  ? held.withoutSegment()
+                  : held);
       window.memoryBytes = window.parts.values().stream().mapToLong(HeldPart::memoryBytes).sum();
     }
     partsByWindow.values().removeIf(window -> window.parts.isEmpty());

@@ -43,6 +43,9 @@ public final class Tuning {
   /** A node objects to a term if its input has waited this long, which includes one resend. */
   public static final long OBJECTION_DELAY_MS = TERM_WORK_MS - HANDOFF_MS;
 
+  /** The same in a backlog, and for the proposals of a member that floods the leader. */
+  public static final long BACKLOG_OBJECTION_DELAY_MS = 4 * OBJECTION_DELAY_MS;
+
   /** The longest time in which a leader has neither a block notarized nor sent a heartbeat. */
   public static final long HEARTBEAT_INTERVAL_MS = 200;
 

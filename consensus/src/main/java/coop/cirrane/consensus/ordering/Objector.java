@@ -31,12 +31,6 @@ public final class Objector {
   /** Just under the proposals per second that an honest leader gives a member with a backlog. */
   private static final int SERVED_PROPOSAL_RATE = 500;
 
-  /** The wait for the proposals of such a member, and for all inputs in a backlog. */
-  private static final long BACKLOG_DELAY_MS = 4 * Tuning.OBJECTION_DELAY_MS;
-
-  /** Blocks of this mean size show a backlog, if they are older than a timeout at their commit. */
-  private static final int BACKLOG_BLOCK_BYTES = 32 << 10;
-
   private final EpochContext context;
   private final CertificateStore certificates;
   private final BlockTree tree;
@@ -45,7 +39,6 @@ public final class Objector {
   private final InputPipeline pipeline;
   private final EscalatedInput escalatedInput;
 
-  /** {@code BlockServer} holds these blocks too, so they take no further memory. */
   private final Queue<Block> recentBlocks = EvictingQueue.create(8);
 
   /** The first window of the term that the following fields describe. */
@@ -63,7 +56,6 @@ public final class Objector {
   private long sampleMs = ReplicaContext.NEVER_MS;
   private long nextSearchMs = ReplicaContext.NEVER_MS;
   private long committedMs = ReplicaContext.NEVER_MS;
-  private long backlogMs = ReplicaContext.NEVER_MS;
   private long refusedMs = ReplicaContext.NEVER_MS;
   private long resumedMs = ReplicaContext.NEVER_MS;
 
@@ -114,14 +106,8 @@ public final class Objector {
   }
 
   public void onCommitted(Block block) {
-    recentBlocks.add(block);
+    recentBlocks.add(block.withoutDecodedBody());
     committedMs = context.getNowMs();
-    long ageMs = context.replica.host().getWallTimeMs() - block.header().timestampMs();
-    if (ageMs >= context.replica.config().viewTimeoutMs()
-        && recentBlocks.stream().mapToLong(Block::getBodyByteCount).average().orElse(0)
-            >= BACKLOG_BLOCK_BYTES) {
-      backlogMs = committedMs;
-    }
   }
 
   /** Returns whether this node has objected to the current term. Its link may be the cause. */
@@ -214,10 +200,11 @@ public final class Objector {
     long delayMs = Tuning.OBJECTION_DELAY_MS * (isSlow ? 2 : 1);
     long endMs = judgedMs - pacemaker.getRoundTripMs();
     // A change of leader adds to a backlog, so each successor would get an objection in turn.
-    if (nowMs - backlogMs < BACKLOG_DELAY_MS) {
-      return pacemaker.getTermWorkMs() < BACKLOG_DELAY_MS || endMs - BACKLOG_DELAY_MS < resumedMs
+    if (availability.hasBacklog()) {
+      return pacemaker.getTermWorkMs() < Tuning.BACKLOG_OBJECTION_DELAY_MS
+              || endMs - Tuning.BACKLOG_OBJECTION_DELAY_MS < resumedMs
           ? Optional.empty()
-          : findInputBefore(endMs - BACKLOG_DELAY_MS);
+          : findInputBefore(endMs - Tuning.BACKLOG_OBJECTION_DELAY_MS);
     }
     if (pacemaker.getTermWorkMs() < Tuning.OBJECTION_DELAY_MS || endMs - delayMs < resumedMs) {
       return Optional.empty();
@@ -237,7 +224,7 @@ public final class Objector {
         .or(
             () ->
                 isServedByMember.containsValue(true)
-                    ? findInputBefore(endMs - BACKLOG_DELAY_MS)
+                    ? findInputBefore(endMs - Tuning.BACKLOG_OBJECTION_DELAY_MS)
                     : Optional.empty());
   }
 

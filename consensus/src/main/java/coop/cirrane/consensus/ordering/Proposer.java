@@ -49,7 +49,7 @@ public final class Proposer {
   private final InputPipeline pipeline;
   private final ConsentCollector consents;
 
-  private @Nullable PendingBlock lastProposal;
+  private @Nullable Statement lastProposal;
   private long lastAbandonedWindow = -1;
 
   /** The first window of the last term in which this node has built its last block. */
@@ -93,8 +93,7 @@ public final class Proposer {
   /** Returns the newest proposal of this node while it awaits notarization. */
   Optional<Statement> findOutstandingProposal() {
     return Optional.ofNullable(lastProposal)
-        .filter(proposal -> proposal.view() >= certificates.getCurrentView())
-        .map(proposal -> proposal.signed.toClaim().statement());
+        .filter(proposal -> proposal.view() >= certificates.getCurrentView());
   }
 
   /**
@@ -153,7 +152,7 @@ public final class Proposer {
   private void leadWindow(long window) {
     long currentView = certificates.getCurrentView();
     long termWindow = pacemaker.getTermWindow();
-    PendingBlock previous =
+    Statement previous =
         lastProposal != null
                 && lastProposal.view() >= Views.getFirstView(window) - (termWindow < window ? 1 : 0)
             ? lastProposal
@@ -174,7 +173,7 @@ public final class Proposer {
       endedTermWindow = termWindow;
       voter.nullify(view, Pacemaker.HANDOVER_REASON);
     } else if (previous != null) {
-      extendBlock(previous.view(), previous.hash(), view, view - currentView);
+      extendBlock(previous.view(), previous.blockHash(), view, view - currentView);
     } else if (!isRenewalPending(window)) {
       // Only a notarized parent is certain to keep the window. See journal/leader-handoff.md.
       long parentView = certificates.getNotarizedView();
@@ -351,7 +350,7 @@ public final class Proposer {
           PendingBlock pending =
               PendingBlock.createOwn(
                   new SignedBlock(block, result.ed25519().orElseThrow()), executed);
-          lastProposal = pending;
+          lastProposal = statement;
           pacer.onBlockSent();
           sendBlock(pending);
         },

@@ -12,13 +12,16 @@ public final class Availability {
   private final CertificateStore certificates;
   private final ClockProbe clockProbe;
   private final ClientShare clientShare;
+  private final BacklogMonitor backlog;
   private long caughtUpMs;
 
   public Availability(
       EpochContext context,
       CertificateStore certificates,
       ClockProbe clockProbe,
-      ClientShare clientShare) {
+      ClientShare clientShare,
+      BacklogMonitor backlog) {
+    this.backlog = backlog;
     this.clientShare = clientShare;
     this.context = context;
     this.certificates = certificates;
@@ -38,6 +41,10 @@ public final class Availability {
         && context.getNowMs() - caughtUpMs >= context.replica.config().viewTimeoutMs();
   }
 
+  public boolean hasBacklog() {
+    return backlog.hasBacklog();
+  }
+
   /** Returns why other nodes would lead better, although this one still can. */
   public Optional<String> findHandoverReason() {
     if (context.delays.isOftenStalled()) {
@@ -45,6 +52,7 @@ public final class Availability {
     }
     // The receipts of those clients would share a core with the leader's work.
     return clientShare.isLarge(context.getNodeCount())
+            && !hasBacklog()
             && context.delays.getLoadPercent() >= Tuning.MIN_LOADED_PERCENT
         ? Optional.of("it serves a large share of the clients")
         : Optional.empty();

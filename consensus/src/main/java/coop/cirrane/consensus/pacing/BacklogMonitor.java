@@ -1,0 +1,33 @@
+package coop.cirrane.consensus.pacing;
+
+import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.core.block.Block;
+
+/**
+ * Notices that large blocks are committed late. A change of leader adds to such a backlog, so this
+ * node then avoids causing one. See journal/leader-terms.md.
+ */
+public final class BacklogMonitor {
+  private static final int MIN_MEAN_BLOCK_BYTES = 32 << 10;
+
+  private final ReplicaContext replica;
+  private double meanByteCount;
+  private long backlogMs = ReplicaContext.NEVER_MS;
+
+  public BacklogMonitor(ReplicaContext replica) {
+    this.replica = replica;
+  }
+
+  public void onCommitted(Block block) {
+    meanByteCount += (block.getBodyByteCount() - meanByteCount) / Tuning.AVERAGED_STEP_COUNT;
+    long ageMs = replica.host().getWallTimeMs() - block.header().timestampMs();
+    if (ageMs >= replica.config().viewTimeoutMs() && meanByteCount >= MIN_MEAN_BLOCK_BYTES) {
+      backlogMs = replica.getNowMs();
+    }
+  }
+
+  public boolean hasBacklog() {
+    return replica.getNowMs() - backlogMs < Tuning.BACKLOG_OBJECTION_DELAY_MS;
+  }
+}
