@@ -78,3 +78,28 @@ At 7/s a block still cost the leader 24 ms and a follower 11, so most of that is
 ## With a shorter interval and paced late records
 
 The question: do the interval that follows the load, the corrected pacing and cheaper counting bring `delayed` under 500 ms, and does the ledger now recover from the pause and from an overload?
+
+One run of `31e20bc7`, on a third cluster, whose machines needed 10 to 15% more time for the same work. **It was much worse, and collapsed.**
+
+| Step | p50; p99, ms | No receipt | Unexpected expiries | Blocks/s | Records/s | Median core; resident MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| `cold` | 441; 636 | 0 | 0 | 16.0 | 380 | 0.52; 630 |
+| `independent` | 554; 6,354 | 0 | 0 | 14.5 | 8,339 | 0.57; 650 |
+| `delayed` | 711; 49,617 | 3,047 of 314,553 | 1,885 | 8.3 | 2,545 | 0.64; 1,136 |
+| `pause-delayed` | 2,326; infinite | 35,683 of 149,914 | 53 | 3.9 | 1,374 | 0.52; 1,175 |
+| `overload` | 13,874; infinite | 75,882 of 179,705 | 146 | 3.9 | 1,504 | 0.55; 1,180 |
+
+Three changes that had each gained on one node or in the simulator failed here.
+
+| Change | What happened | Then |
+| --- | --- | --- |
+| Blocks every 50 ms, if the leader has the time | The leader had it, and the slower followers did not. From the sending of a block to its commit took 179 ms, against 133. Six nodes fell 7 to 180 s behind, and never returned. | Back to 70 ms |
+| Objections | A change of leader left a backlog, whose inputs were then overdue under the next leader. From then on a term lasted 2 s, and the gaps took 23 to 44% of the time while the followers were idle. | A node objects later in a backlog |
+| A larger young generation, and adaptive marking | The heap grew to its limit around 236 MB of live data, and the mean pause doubled to 37 ms. | Reverted |
+
+The samples also showed a flaw of our layout. The last of a machine's seven nodes shares its core with 130 to 380 ms a second of other work, against 50 for the others, and nearly all the nodes that lagged in the three runs were those.
+Later runs put six nodes on a machine.
+
+## With those changes reverted
+
+The question: is the collapse gone?
