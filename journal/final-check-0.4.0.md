@@ -31,6 +31,8 @@ The last one matters most: with two thirds of the weight enough, a node can lose
 Most proposals of the load have a deadline of 6 hours, so no fault excuses a missing ballot on them. The reasons are a deadline within the documented margin,
 a node that did not vote promptly throughout a short lifetime, and a disk that was lost after a manual vote.
 
+The new check did not catch the one lost-vote bug that was known beforehand, [a node that keeps replaying](ballots-during-a-replay.md). That node votes once it has caught up, and is absent until then.
+
 ## Runs
 
 ### Before the last changes
@@ -43,7 +45,15 @@ The load average was 50 to 140, and most runs had the lowest priority.
 | The other 17 scenarios | `9c26b262` | 16 passed. `random` failed by an error of the checker (1). |
 | `every_ballot`, 13 nodes on 4 cores | `7efd98ba` | **Failed**: a wiped node needed over 90 s to vote. One ballot was reported lost by an error of the checker (2). The recorder stopped before the 25 s deadlines of six proposals. |
 | `every_ballot`, 13 nodes on all cores | `bf2ceea3` | Passed: 67,719 submissions, 18 epochs, 842,718 recorded ballots. 254 manual votes were lost with a disk; that node's keys were then rotated. |
-| `byzantine_leaders` | `3de3de94` | **Failed** by an error of the scenario (3), without a violation |
+| `byzantine_leaders`, `byzantine_relays` | `3de3de94` | **Both failed** by an error of the scenario (3), without a violation. Both passed at `fbc3b9ad`, which has its fix. |
+| `random` | `3de3de94` | **Failed**: a finalize and a nullify vote of one view never got an entry (5) |
+| `every_ballot`, 48 nodes | `c62e0191` | Passed; see [below](#48-nodes) |
+| 16 scenarios: all but `smoke`, `fast_sync`, `every_ballot` and the Byzantine ones | `be6636fa` | 15 passed. **`full_disk` failed**: a direct write that the limit cut short stopped the node with `Invalid argument`, which does not name the cause. |
+| `bin/upgrade-test --seed 2`, one round from each of `d5b40f0` and `12e01976` | `6f258f72` | Passed |
+| 290 offenses under weight changes, while two or all of seven nodes were killed | `be6636fa` | 288 were matched. Two ballot offenses were reported unproved (6). |
+| The fuzzers at three times their length, and the vectors | `a1c4c32f` | **Two tests failed**: a manifest's first byte did not survive decoding, and an error text named the earlier peer protocol. The Wycheproof file was not available. |
+| `spec/check` | `a1c4c32f` | All 152 cases passed |
+| A fresh clone: `bin/cirrane demo` and `bin/package`; the archive elsewhere, with 8 nodes at 3,000/s under delayed votes | `a1c4c32f` | Passed: 119,815 of 119,815 receipts verified |
 | `bin/upgrade-test`, one round from each of `d5b40f0`, `a46afe3`, `2ccc73b2` and `12e01976` | `9c26b262` | Passed |
 | 81 reproductions of earlier bugs | `9c26b262` | 66 passed. 12 fail in their set-up, because they [build an earlier format](reproductions-under-rules-4.md) or disk layout. One audit of 530 large epochs exceeded 90 s. Two lacked a program, and passed with it at `3de3de94`. |
 | Nine cases on five nodes that try to lose a manual vote or to get its node accused (4) | `2a0d0037` | No loss, changed choice, offense or conflict. The last case had a bug in its script, and passed at `3de3de94`. |
@@ -52,11 +62,18 @@ The load average was 50 to 140, and most runs had the lowest priority.
 2. The test's webhook needed 13.2 s for every request that began with that proposal, against a timeout of 10 s. The checker now computes that delay.
 3. With leader terms, attackers must object to get a turn, and the scenario counted their windows by polling. The attackers ran without the optimizing compiler, declined as too busy, and their windows ended between two probes. They now have that compiler, and the log supplies the count too.
 4. A kill of one or all nodes right after the acknowledgment; a pause over three boundaries; two rotations with a changed policy; a restore or a wipe, and then the opposite vote; a lost journal or vote store, and a rotation.
+5. Three of seven nodes were down, and all were killed 4 s after the last of three attempts. [A backlog of honest nullify votes](nullify-backlog-hides-offense.md) could delay such a proof until it expired; that was then fixed.
+6. In both cases the epoch in which the entry was due got one for another ballot offense of that node, and the ledger holds one per node, epoch and kind. The checker is stricter than the promise here, and was left so.
 
 | Simulation seeds | Commit | Failures |
 | --- | --- | --- |
 | 14,000 from 11000000 | `b0e9545e` | `EVIDENCE_DELAY`: 11002616, 11010662 |
 | 3,000 from 11014000 | `2a0d0037` | `IDLE_WRITES`: 11014869, 11015407, 11016582, 11016619. Empty blocks renewed a faulty leader's term. All four pass at `3de3de94`. |
+| 13,000 from 11017000 | `3de3de94` | `WORK`: 11018581. `LOST_BALLOT`: 11025790. `LIVENESS`: 11027967. In the last two, a faulty leader reused a draw, and kept the lead for minutes. |
+| 7,000 from 11030000 | Shortly before and at `fbc3b9ad` | None |
+| 18,000 from 11037000 | `be6636fa` | `LOST_WINDOW`: 11044040 |
+
+Each of these failed seeds passes on a later commit: the four named above, and the other six at `6f258f72`.
 
 ### From the manual alone
 
@@ -64,3 +81,25 @@ The load average was 50 to 140, and most runs had the lowest priority.
 | --- | --- | --- |
 | A mirror, and a mirror of it | `bf2ceea3` | Every read was right, also after a kill. The second mirror reported itself current while the first was cut off; that was then fixed. |
 | A board, for a member with 12 of 15 nodes: one down, one restarting, one wiped | `3de3de94` | Policy changes, instructions, each documented error, the export and notifications behaved as documented. The explorer was not tried. |
+| An archive tier in a bucket and in a directory; a hung bucket; a node restored from the bucket | `fbc3b9ad` | As documented |
+
+### 48 nodes
+
+The weights are the heaviest 49 of the reference table of 64, and the lightest is the double signer. The nodes ran without the optimizing compiler.
+
+```sh
+bin/faults run --dir DIR --rate 100 --delayed-rate 100 --weights weights-49.csv --java-option=-XX:TieredStopAtLevel=1 every_ballot
+```
+
+In about 3 minutes, the three heaviest pause for 20 s; 15% of the weight is killed while 10% is cut off; a key rotates and its node is killed; 10% is wiped; a node is restored from a copy;
+20% is cut off in one direction; a wiped node's keys rotate; 45% pauses; and 40% is killed. Weights change about every 15 s.
+
+| Commit | `c62e0191` |
+| --- | --- |
+| Submissions; epochs; offenses | 37,772; 15; 4 |
+| Violations | 0 |
+| Recorded ballots: by rule; webhook; manual | 833,610; 820,378; 15,893 |
+| Missing: opened within the margin of its deadline | 14,120 |
+| Missing: the node was absent before a deadline of 10 or 25 s | 11,453 |
+| Missing: a manual vote whose disk was lost afterwards | 139 |
+| Missing without a reason | 0 |
