@@ -3,9 +3,11 @@ package coop.cirrane.consensus.mempool;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.safety.BlockTree;
-import coop.cirrane.consensus.safety.PendingBlock;
 import coop.cirrane.core.block.Block;
+import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.LedgerState;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Limits the load in blocks that are not final to the load that recently became final, like a
@@ -31,7 +33,7 @@ final class OpeningWindow {
   /** The unit of load is one proposal of about the usual size. */
   private static final int BYTES_PER_LOAD_UNIT = 512;
 
-  /** No amount of ballots can keep this many proposals out of the blocks that are not final. */
+  /** This many proposals of any size fit in the blocks that are not final. */
   private static final int RESERVED_PROPOSAL_COUNT = 256;
 
   /**
@@ -65,20 +67,36 @@ final class OpeningWindow {
     return Math.max(block.header().batchSize(), block.getBodyByteCount() / BYTES_PER_LOAD_UNIT);
   }
 
+  /**
+   * Ballots cannot take the least window from the proposals. Commits can be slow for other reasons
+   * than the load, and a cluster with idle cores would then refuse most proposals.
+   */
+  private static int countFreeReserve(List<Block> pendingBlocks) {
+    int proposalCount = 0;
+    long byteCount = 0;
+    for (Block block : pendingBlocks) {
+      for (SignedProposal signed : block.listProposals()) {
+        proposalCount++;
+        byteCount += signed.byteCount();
+      }
+    }
+    long load = Math.max(proposalCount, byteCount / BYTES_PER_LOAD_UNIT);
+    return (int)
+        Math.max(RESERVED_PROPOSAL_COUNT - proposalCount, Tuning.MIN_OPENING_WINDOW - load);
+  }
+
   /** Returns the limits of a child of {@code parent}. */
   Allowance computeAllowance(LedgerState parent) {
-    int pendingLoad = 0;
-    int pendingProposalCount = 0;
-    for (PendingBlock pending : tree.getExecutedPath(parent.blockHash())) {
-      pendingLoad += computeLoad(pending.block());
-      pendingProposalCount += pending.header().batchSize();
-    }
+    List<Block> pendingBlocks = new ArrayList<>();
+    tree.getExecutedPath(parent.blockHash()).forEach(pending -> pendingBlocks.add(pending.block()));
+    int pendingLoad = pendingBlocks.stream().mapToInt(OpeningWindow::computeLoad).sum();
     double minLoad = Tuning.MIN_OPENING_WINDOW * targetLatencyMs / MIN_TARGET_LATENCY_MS;
     int window = (int) Math.max(minLoad, recentLoad);
-    int maxCount =
-        Math.min(
-            Math.max(window - pendingLoad, RESERVED_PROPOSAL_COUNT - pendingProposalCount),
-            window / MIN_BLOCK_COUNT);
+    int maxCount = window / MIN_BLOCK_COUNT;
+    if (window - pendingLoad < maxCount) {
+      maxCount =
+          Math.min(maxCount, Math.max(window - pendingLoad, countFreeReserve(pendingBlocks)));
+    }
     int spareWindow = (int) (recentLoad * SPARE_LATENCY_MS / targetLatencyMs);
     return new Allowance(maxCount, Math.min(spareWindow - pendingLoad, maxCount / 2));
   }
