@@ -44,6 +44,23 @@ answers, a block every 90 ms, 50 ms from a node to the leader, and no CPU cost. 
 
 The count includes late records, and small ones of heavy nodes, which a tenth of the peak rate leaves unpaced.
 
+## On 600 machines it first did the opposite
+
+The next run had 7,208 records a second. We suspected the urgent choices. A log of one real node of rank 200 in `bin/replay-benchmark`, at 3,000/s, showed none of those, and two other causes:
+
+| Cause | Fix |
+| --- | --- |
+| Prompt records now took most late choices along. The late records shrank to 11 ballots, below the 64 that started their pause, and followed at 10 a second. | A late record also starts a pause if a prompt one has lately. It is 4 ms per node, at most 2 s, and ends near a deadline. |
+| Five seconds of pages exceed the load of 2.5 MiB that fits any block. The remainder became a second record, which was small and ended the pause. | A record on hot pages may have 8 MiB, and is signed again in parts if they become cold. The whole queue's ballots decide on the pause. |
+
+That node went from 15.0 to 4.9 records a second, in one run each, at block intervals of 120 and 90 ms. The next run on 600 machines had 2,545 a second in blocks, with several nodes far behind.
+The model had no late records, and the simulator's tenth of the rate hid the load limit.
+
+## The leader's pool
+
+A real leader in `bin/replay-benchmark --leader --votes delayed --rate 1500` took 3,727 records a second with 321 ms/s of its replica thread, in one run on a loaded machine.
+Executing them was 14% of its samples, verifying 11%, assessing 4%, and holding them for evidence 5%. The scans of the pool were about 2%, so they stay.
+
 ## Not built
 
 | Option | Why not |
