@@ -174,6 +174,9 @@ Five nodes and the generator on four hardware threads, unanimous, steps of 12 s,
 | 9,000/s | 7,770; 10,825. 7,725; 8,010 | 9,388; 0. 8,307; 4,232 |
 | 14,000/s | 6,808; 70,956. 7,109; 63,027 | 10,616; 21,988. **6,274**; 54,657 |
 
+On 600 nodes, commits then took 460 to 590 ms in steps with frequent changes of leader, while the median core was a third idle or more. The window took that for overload, ballots filled it, and only the reserve of 256 proposals was left:
+31,928 of 149,914 were refused in the step with the pause. The reserve is now the whole floor of 1,280, measured by the proposals' own bytes. This follows from the arithmetic of the window, and has no test of its own.
+
 Not built: a window that follows the measured spacing of blocks. Larger blocks lengthen that spacing, so it would grow in an overload until windows time out.
 
 ### Proposals go directly

@@ -144,3 +144,13 @@ The guess was that the clients of lagging nodes set the p99 at 600 nodes. The re
 from 462 to 441 (`stall`) and from 718 to 703 (`throttle`). Under `delayed`, an expiry's receipt arrived 15 ms after the first client had one of that time, and 90 ms at the p99. The [standby](standby-node.md) was left as it is.
 
 The longest gap of 1,023 ms in `epoch-change` was not the receipts of a new epoch either. It was the first proposal's latency in that step; the gap at the boundary was 274 ms. The scenario now starts the measure at the first receipt.
+
+## Hedges moved receipts to the disk
+
+With the lists, a further run on 600 nodes still had passes in 40 to 70% of the samples of three nodes' receipt threads, without a pause. The likely cause is the client, by reading. It sends an overdue proposal to a further node,
+which had not watched it and so scans every block since its opening, while its prompt receipts wait. Each later hedge ended the oldest subscription. A light client has the budget to hedge every proposal that waits in a pause,
+so their receipts all moved from the nodes that had prepared them to nodes that had not.
+
+A hedge now goes to the standby. A third node gets the proposal only after half of its lifetime, if one of the two has delivered another receipt meanwhile. The gain was not measured.
+
+**Cost.** Two nodes that both drop one proposal, and serve the others, delay it by that long.

@@ -71,6 +71,21 @@ final class PendingProposal {
     return holders.size() == 1 && holders.getFirst().equals(connection);
   }
 
+  /** Returns whether a healthy node watches it, and so has its ballots at hand, but lacks it. */
+  boolean hasSpareStandby() {
+    return standby != null
+        && standby.isHealthy()
+        && !holders.contains(standby)
+        && !refusers.containsKey(standby);
+  }
+
+  /** Returns whether two healthy nodes hold it, and one has since delivered another receipt. */
+  boolean isHeldByWorkingPair() {
+    return holders.size() > 1
+        && holders.stream().allMatch(StreamConnection::isHealthy)
+        && holders.stream().anyMatch(holder -> holder.hasReceiptAfter(creationTimeNs));
+  }
+
   /**
    * Returns whether the client has waited for longer than remains until the deadline. A proposal
    * that was late from the start cannot open, so only its final refusal or its receipt is awaited.

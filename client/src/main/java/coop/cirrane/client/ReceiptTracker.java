@@ -226,13 +226,12 @@ final class ReceiptTracker implements StreamPool.Listener {
       return;
     }
     boolean isHedge = cause == ResendBudget.Cause.HEDGE;
-    if ((isHedge
-            && nowNs - pending.sendTimeNs
-                < Math.max(pending.hedgeDelayNs, budget.getUsualLatencyBoundNs()))
+    if ((isHedge && nowNs - pending.sendTimeNs < computeHedgeDelayNs(pending))
         || (cause != null && !budget.hasToken(cause))) {
       return;
     }
-    StreamConnection connection = selectConnection(pending, nowNs);
+    StreamConnection connection =
+        isHedge && pending.hasSpareStandby() ? pending.standby : selectConnection(pending, nowNs);
     if ((connection == null || connection.isSuspect()) && needsPlainHttp(pending)) {
       if (isHedge) {
         budget.spendToken(ResendBudget.Cause.HEDGE);
@@ -306,6 +305,20 @@ final class ReceiptTracker implements StreamPool.Listener {
         && connections.stream()
             .allMatch(
                 connection -> connection.hasFailed() || pending.refusers.containsKey(connection));
+  }
+
+  /**
+   * A node that gets an open proposal reads all its blocks for the receipt. So a third one gets it
+   * late if the two holders deliver other receipts, since its ballots are then most likely missing.
+   */
+  private long computeHedgeDelayNs(PendingProposal pending) {
+    long delayNs = Math.max(pending.hedgeDelayNs, budget.getUsualLatencyBoundNs());
+    return pending.isHeldByWorkingPair()
+        ? Math.clamp(
+            TimeUnit.MILLISECONDS.toNanos(pending.lifetimeMs / 2),
+            delayNs,
+            Math.max(delayNs, MAX_HEDGE_DELAY_NS))
+        : delayNs;
   }
 
   /** Returns null if sending the proposal adds no load, because no working node has seen it. */
@@ -427,6 +440,7 @@ final class ReceiptTracker implements StreamPool.Listener {
     if (pending == null) {
       return;
     }
+    connection.recordReceipt(System.nanoTime());
     long latencyNs = System.nanoTime() - pending.sendTimeNs;
     if (pending.retryCount > 0) {
       budget.recordRetriedReceipt(latencyNs, pending.isExcessLoad);

@@ -77,6 +77,7 @@ final class StreamConnection {
   private long silentSinceNs;
   private long reportedLedgerSize;
   private long progressTimeNs = System.nanoTime();
+  private long lastReceiptNs = System.nanoTime();
   private int failureCount;
   private long reconnectTimeNs = System.nanoTime();
 
@@ -137,6 +138,15 @@ final class StreamConnection {
 
   boolean isBehind() {
     return isBehind;
+  }
+
+  void recordReceipt(long nowNs) {
+    lastReceiptNs = nowNs;
+  }
+
+  /** Returns whether the node has delivered an awaited, verified receipt after {@code timeNs}. */
+  boolean hasReceiptAfter(long timeNs) {
+    return lastReceiptNs - timeNs > 0;
   }
 
   long getReportedLedgerSize() {

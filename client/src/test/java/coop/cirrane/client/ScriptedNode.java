@@ -81,6 +81,15 @@ final class ScriptedNode implements AutoCloseable {
     return requireNonNull(frames.poll(1, TimeUnit.MINUTES), "no frame arrived");
   }
 
+  /** Returns whether a frame that has not been taken submits {@code proposal}. */
+  boolean hasSubmission(SignedProposal proposal) {
+    return frames.stream()
+        .anyMatch(
+            frame ->
+                frame instanceof StreamFrame.Submit submit
+                    && submit.proposals().contains(proposal));
+  }
+
   @Override
   public void close() {
     eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS);

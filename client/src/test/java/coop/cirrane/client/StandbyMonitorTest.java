@@ -1,6 +1,7 @@
 package coop.cirrane.client;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.core.api.ApiError;
@@ -73,6 +74,52 @@ class StandbyMonitorTest {
       var _ = client.propose(next, Duration.ofMinutes(5));
       assertEquals(createSubmission(next), second.takeFrame());
     }
+  }
+
+  /** The third node is next in order, and has no ballots of the proposal at hand. */
+  @Test
+  void aHedgeGoesToTheStandby() throws InterruptedException {
+    try (ScriptedNode third = new ScriptedNode();
+        CirraneClient client =
+            new CirraneClient(context, List.of(first.getUrl(), second.getUrl(), third.getUrl()))) {
+      CompletableFuture<Boolean> connected = client.connect();
+      openStreams();
+      assertTrue(connected.join());
+      SignedProposal stalled = createProposal();
+      var _ = client.propose(stalled, Duration.ofMinutes(5));
+      assertEquals(createSubmission(stalled), second.takeFrame());
+      third.sendFrame(new StreamFrame.Pong(true, 0)); // The first hedge connects to it.
+
+      SignedProposal next = createProposal();
+      var _ = client.propose(next, Duration.ofMinutes(5));
+      assertEquals(createSubmission(next), second.takeFrame());
+      second.sendFrame(new StreamFrame.Accepted(List.of(next.id())));
+      waitForSubmission(first, next);
+      assertFalse(third.hasSubmission(next));
+    }
+  }
+
+  private static void waitForSubmission(ScriptedNode node, SignedProposal proposal)
+      throws InterruptedException {
+    while (!(node.takeFrame() instanceof StreamFrame.Submit submit
+        && submit.proposals().contains(proposal))) {}
+  }
+
+  @Test
+  void twoHoldersWorkOnceOneHasDeliveredALaterReceipt() throws InterruptedException {
+    OpenCounter openCounter = new OpenCounter();
+    StreamPool pool = new StreamPool(context, context.selectEventLoop(), urls, openCounter);
+    var _ = pool.connect();
+    openStreams();
+    openCounter.openPermits.acquire(2);
+    long nowNs = System.nanoTime();
+    var pending = new PendingProposal(createProposal().id(), 0, nowNs);
+    pending.holders.addAll(pool.getConnections());
+    assertFalse(pending.isHeldByWorkingPair());
+    pending.holders.getFirst().recordReceipt(nowNs + 1);
+    assertTrue(pending.isHeldByWorkingPair());
+    pending.holders.removeLast();
+    assertFalse(pending.isHeldByWorkingPair());
   }
 
   /** Without a tracker, no other timer can send the proposal. */
