@@ -71,15 +71,15 @@ final class Committer {
           instance,
           pending != null && pending.getExecuted() != null
               ? pending.getExecuted()
-              : executeFinalized(state, block),
+              : executeFinalized(block),
           segment.findHead(block));
     }
     instance.context.requestAdvance();
   }
 
-  private ExecutedBlock executeFinalized(LedgerState parent, Block block) {
+  private ExecutedBlock executeFinalized(Block block) {
     try {
-      return replica.ledger().execute(parent, block);
+      return replica.ledger().executeFinal(block);
     } catch (InvalidBlockException e) {
       throw new IllegalStateException(
           "the finalized block at height "

@@ -46,6 +46,12 @@ public interface Ledger {
    */
   ExecutedBlock execute(LedgerState parent, Block block) throws InvalidBlockException;
 
+  /**
+   * Like {@link #execute} on the finalized state, but faster, because it may destroy that state.
+   * The next call must commit the result. After an exception, the ledger is unusable.
+   */
+  ExecutedBlock executeFinal(Block block) throws InvalidBlockException;
+
   /** Returns whether all signatures in the body of {@code block} are valid. Thread-safe. */
   boolean verifySignatures(Epoch epoch, Block block);
 

@@ -14,6 +14,7 @@ import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.ledger.InvalidBlockException;
 import coop.cirrane.ledger.Rejection;
 import coop.cirrane.ledger.page.PageEdits;
+import coop.cirrane.ledger.page.PageTable;
 import coop.cirrane.ledger.state.Overlay;
 import coop.cirrane.ledger.state.ProposalRules;
 import coop.cirrane.ledger.voter.VoterEdits;
@@ -39,13 +40,14 @@ public final class BlockExecutor {
   private final BodyBuilder body = new BodyBuilder();
   private boolean isFinished;
 
-  BlockExecutor(EngineState parent, long timestampMs, WorkLimits workLimits) {
+  BlockExecutor(
+      EngineState parent, PageTable parentPages, long timestampMs, WorkLimits workLimits) {
     this.workLimits = workLimits;
     this.parent = parent;
     this.timestampMs = timestampMs;
     long height = parent.height() + 1;
     overlay = new Overlay(parent.context, height, parent.epoch(), parent.overlay);
-    pages = new PageEdits(parent.pages, height, timestampMs);
+    pages = new PageEdits(parentPages, height, timestampMs);
     voters = new VoterEdits(parent.voters(), height, timestampMs);
     proposals = new NewProposals(parent, overlay, timestampMs);
     evidenceLog = new EvidenceLog(parent, overlay);

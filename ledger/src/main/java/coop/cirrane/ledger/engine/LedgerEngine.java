@@ -131,6 +131,10 @@ public final class LedgerEngine {
 
   /** Starts a child of {@code parent}. Requires {@code timestampMs >= parent.timestampMs()}. */
   public BlockExecutor startBlock(EngineState parent, long timestampMs) {
+    return startBlock(parent, parent.pages, timestampMs);
+  }
+
+  private BlockExecutor startBlock(EngineState parent, PageTable pages, long timestampMs) {
     checkArgument(
         timestampMs >= parent.timestampMs(),
         "timestampMs %s is before the parent's %s",
@@ -139,7 +143,7 @@ public final class LedgerEngine {
     if (!parent.isSupported()) {
       throw new UnsupportedRulesException(parent.epoch().number(), parent.epoch().rulesVersion());
     }
-    return new BlockExecutor(checkCurrent(parent), timestampMs, workLimits);
+    return new BlockExecutor(checkCurrent(parent), pages, timestampMs, workLimits);
   }
 
   /**
@@ -147,6 +151,17 @@ public final class LedgerEngine {
    * It does not check the leader, the wall clock, or what {@link #verifyPart} checks.
    */
   public BlockOutcome execute(EngineState parent, Block block) throws InvalidBlockException {
+    return execute(parent, parent.pages, block);
+  }
+
+  /** See {@link coop.cirrane.ledger.Ledger#executeFinal}. */
+  public BlockOutcome executeFinal(Block block) throws InvalidBlockException {
+    EngineState parent = finalizedState;
+    return execute(parent, parent.pages.createConsumable(), block);
+  }
+
+  private BlockOutcome execute(EngineState parent, PageTable pages, Block block)
+      throws InvalidBlockException {
     BlockHeader header = block.header();
     if (!header.parentHash().equals(parent.blockHash())
         || header.timestampMs() < parent.timestampMs()) {
@@ -158,7 +173,7 @@ public final class LedgerEngine {
     } catch (DecodingException e) {
       throw new InvalidBlockException("the body is malformed: " + e.getMessage());
     }
-    BlockExecutor executor = startBlock(parent, header.timestampMs());
+    BlockExecutor executor = startBlock(parent, pages, header.timestampMs());
     for (BodyPart part : parts) {
       executor.addPart(part);
     }

@@ -122,6 +122,14 @@ public final class StateMachine implements Ledger {
   }
 
   @Override
+  public ExecutedBlock executeFinal(Block block) throws InvalidBlockException {
+    Optional<LedgerEngine> engine = findEngine();
+    return engine.isPresent()
+        ? engine.get().executeFinal(block)
+        : execute(getFinalizedState(), block);
+  }
+
+  @Override
   public boolean verifySignatures(Epoch epoch, Block block) {
     return rules.verifySignatures(epoch, block);
   }

@@ -2,8 +2,8 @@ package coop.cirrane.ledger.page;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 
 /**
  * The arrays of replaced tallies. Under delayed votes each block copies about 60 tallies, which the
@@ -11,7 +11,11 @@ import java.util.Map;
  */
 final class CellPool {
   private final long maxByteCount;
-  private final Map<Integer, Deque<long[]>> arraysByLength = new HashMap<>();
+
+  /** The length that was used least recently comes first. */
+  private final SequencedMap<Integer, Deque<long[]>> arraysByLength =
+      new LinkedHashMap<>(16, 0.75f, true);
+
   private long byteCount;
 
   CellPool(long maxByteCount) {
@@ -29,16 +33,17 @@ final class CellPool {
     return copy;
   }
 
-  /** Requires that nothing refers to {@code array}. A full pool holds obsolete lengths. */
+  /** Requires that nothing refers to {@code array}. */
   void addArray(long[] array) {
-    long arrayByteCount = (long) Long.BYTES * array.length;
-    if (byteCount + arrayByteCount > maxByteCount) {
-      arraysByLength.clear();
-      byteCount = 0;
-    }
-    if (arrayByteCount <= maxByteCount) {
-      arraysByLength.computeIfAbsent(array.length, _ -> new ArrayDeque<>()).addLast(array);
-      byteCount += arrayByteCount;
+    arraysByLength.computeIfAbsent(array.length, _ -> new ArrayDeque<>()).addLast(array);
+    byteCount += (long) Long.BYTES * array.length;
+    while (byteCount > maxByteCount) {
+      long[] dropped = arraysByLength.firstEntry().getValue().pollFirst();
+      if (dropped == null) {
+        arraysByLength.pollFirstEntry();
+      } else {
+        byteCount -= (long) Long.BYTES * dropped.length;
+      }
     }
   }
 }

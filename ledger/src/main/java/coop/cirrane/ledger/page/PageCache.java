@@ -33,7 +33,7 @@ final class PageCache {
 
   PageCache(StateContext context, @Nullable BlockHeader tipHeader, int nodeCount) {
     this.context = context;
-    cellPool = new CellPool(context.limits.tallyByteCount() / 2);
+    cellPool = new CellPool(context.limits.tallyByteCount());
     coldPages = new LruBudget(context.limits.tallyByteCount() / 4, this::removePage);
     coldTallies = new LruBudget(context.limits.tallyByteCount(), this::dropTally);
     setTip(tipHeader, nodeCount);
@@ -86,7 +86,10 @@ final class PageCache {
     long lastNumber = page.layout.lastNumber();
     releaseBudgets(lastNumber);
     Page previous = pagesByLastNumber.put(lastNumber, page);
-    if (page.hasCopiedTally && previous != null && previous.tally != null) {
+    if (page.hasCopiedTally
+        && previous != null
+        && previous.tally != null
+        && !previous.tally.isReplaced()) {
       previous.tally.replaceWith(requireNonNull(page.tally), cellPool);
     }
     if (!isHot) {

@@ -294,7 +294,10 @@ public final class PageEditor implements PageView {
 
   private PageTally getOwnedTally() {
     if (!ownsTally) {
-      tally = getTally().copy(hasOpenProposals(), table.cache.cellPool);
+      tally =
+          table.isConsumed
+              ? getTally().moveCells(hasOpenProposals())
+              : getTally().copy(hasOpenProposals(), table.cache.cellPool);
       ownsTally = true;
     }
     return requireNonNull(tally);

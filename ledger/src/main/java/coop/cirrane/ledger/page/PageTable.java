@@ -1,5 +1,6 @@
 package coop.cirrane.ledger.page;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -40,6 +41,9 @@ public final class PageTable {
   private @Nullable Layer layer;
 
   private @Nullable PageEdits reader;
+
+  /** See {@link #createConsumable}. */
+  boolean isConsumed;
 
   /** The changes of a block that is not final, by the pages' last numbers. */
   record Layer(PageTable parent, NavigableMap<Long, Page> pages, Set<Long> removed) {}
@@ -91,6 +95,7 @@ public final class PageTable {
   public void commit(BlockHeader header) {
     Layer changes = requireNonNull(layer);
     layer = null;
+    changes.parent.reader = null;
     cache.setTip(header, epoch.snapshot().nodeCount());
     context.batchCache.advanceTime(header.timestampMs());
     for (Page page : changes.pages.values()) {
@@ -102,6 +107,18 @@ public final class PageTable {
       cache.putPage(page, hotPages.containsPage(page.layout.lastNumber()));
     }
     changes.removed.forEach(cache::removePage);
+  }
+
+  /**
+   * Returns a table with the same pages, whose one child may change their tallies without a copy.
+   * Requires the finalized table, and that this child is committed before any state is read again.
+   */
+  public PageTable createConsumable() {
+    checkState(layer == null, "only the finalized pages can be consumed");
+    PageTable table = new PageTable(context, overlay, epoch, hotPages, cache, usage);
+    table.floorNumber = floorNumber;
+    table.isConsumed = true;
+    return table;
   }
 
   public OpenUsage usage() {

@@ -154,6 +154,15 @@ final class PageTally {
     return copy;
   }
 
+  /** Like {@link #copy}, for a version that no state will read again. */
+  PageTally moveCells(boolean keepsSums) {
+    PageTally next = new PageTally(snapshot, wordCount, voterNumbers, cells, retiredRows);
+    next.hasSums = keepsSums && hasSums;
+    cells = NO_CELLS;
+    replacement = next;
+    return next;
+  }
+
   /** Gives up the array of a version that the finalized state no longer has. */
   void replaceWith(PageTally next, CellPool pool) {
     pool.addArray(cells);

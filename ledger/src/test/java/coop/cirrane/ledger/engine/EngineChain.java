@@ -178,7 +178,7 @@ public final class EngineChain {
       checkState(follower.verifyPart(outcome.epoch(), part), "a signature is invalid in %s", part);
     }
     try {
-      follower.commit(follower.execute(follower.getFinalizedState(), received), head);
+      follower.commit(follower.executeFinal(received), head);
     } catch (InvalidBlockException e) {
       throw new AssertionError("the follower refuses " + received, e);
     }

@@ -6,11 +6,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.management.ThreadMXBean;
 import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.block.Block;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.ledger.InMemoryLedgerStore;
+import coop.cirrane.ledger.InvalidBlockException;
 import coop.cirrane.ledger.MemoryLimits;
 import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.page.PageView;
@@ -51,6 +53,27 @@ class PageVersionsTest {
     }
     assertTrue(byteCount < nodeCount * pageSize / 4 / 2, "allocated bytes: " + byteCount);
     assertEquals(5, chain.getState().findPage(number).orElseThrow().getWeight(0, Choice.YES));
+  }
+
+  @Test
+  void aFinalBlockCopiesNoTally() throws InvalidBlockException {
+    EngineChain chain = EngineChain.createFenced(IntStream.generate(() -> 1).limit(200).toArray());
+    long number = openPage(chain, 4_000);
+    chain.vote(number, "y", 0);
+    LedgerEngine follower =
+        new LedgerEngine(chain.network().genesis(), chain.network().scheme(), chain.store().copy());
+    Block block = chain.vote(number, "y", 1).block();
+    BlockOutcome copied = follower.execute(follower.getFinalizedState(), block);
+
+    long startByteCount = THREADS.getCurrentThreadAllocatedBytes();
+    BlockOutcome outcome = follower.executeFinal(block);
+    long byteCount = THREADS.getCurrentThreadAllocatedBytes() - startByteCount;
+
+    assertTrue(byteCount < 200 * 4_000 / 4, "allocated bytes: " + byteCount);
+    assertEquals(copied.state().blockHash(), outcome.state().blockHash());
+    follower.commit(outcome, Optional.empty());
+    assertEquals(
+        2, follower.getFinalizedState().findPage(number).orElseThrow().getWeight(0, Choice.YES));
   }
 
   @Test

@@ -60,6 +60,11 @@ record MeteredLedger(Ledger ledger, SimulatedDisk disk, CostModel costs, Process
     return chargeExecution(ledger.execute(parent, block));
   }
 
+  @Override
+  public ExecutedBlock executeFinal(Block block) throws InvalidBlockException {
+    return chargeExecution(ledger.executeFinal(block));
+  }
+
   private ExecutedBlock chargeExecution(ExecutedBlock executed) {
     if (executed instanceof BlockOutcome outcome) {
       processor.charge(costs.ballotRecordNs() * outcome.ballotCount());
