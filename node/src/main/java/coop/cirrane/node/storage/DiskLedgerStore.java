@@ -57,8 +57,13 @@ public final class DiskLedgerStore implements LedgerStore {
   private volatile Map<Long, ArchivedBlock> orphanGapBlocks = Map.of();
   private final DecisionCache decisions = new DecisionCache();
   private final RecentBatchIndex recentBatches = new RecentBatchIndex();
-  private final MerkleNodeCache merkleNodes = new MerkleNodeCache();
-  private final MerkleNodeCache headerLogNodes = new MerkleNodeCache();
+
+  /** Covers the entries that a pause of 30 s leaves at the peak. */
+  private final MerkleNodeCache merkleNodes = new MerkleNodeCache(65_536);
+
+  /** Covers the blocks of about 10 minutes. */
+  private final MerkleNodeCache headerLogNodes = new MerkleNodeCache(8_192);
+
   private final RecordIndex recordIndex;
   private final DecodedBlockCache decodedBlocks = new DecodedBlockCache(this);
   private final PreparedReceipts preparedReceipts = new PreparedReceipts();

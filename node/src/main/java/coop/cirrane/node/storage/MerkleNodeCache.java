@@ -8,9 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A direct-mapped cache of Merkle nodes that creates no long-lived objects. Thread-safe. */
 final class MerkleNodeCache {
-  /** Covers the backlog that a pause of 30 s leaves at the peak, with 5 MB. */
-  private static final int LEAF_SLOT_COUNT = 65_536;
-
   private static final int MIN_SLOT_COUNT = 16;
 
   /** A slot holds the node's index plus one, then the four words of its hash. */
@@ -18,12 +15,13 @@ final class MerkleNodeCache {
 
   private final long[][] slotsByLevel = new long[Long.SIZE][];
 
-  MerkleNodeCache() {
+  /** {@code leafSlotCount} is a power of two. All levels together take 80 bytes for each. */
+  MerkleNodeCache(int leafSlotCount) {
     Arrays.setAll(
         slotsByLevel,
         level ->
             new long
-                [SLOT_LENGTH * (int) Math.max(MIN_SLOT_COUNT, (long) LEAF_SLOT_COUNT >> level)]);
+                [SLOT_LENGTH * (int) Math.max(MIN_SLOT_COUNT, (long) leafSlotCount >> level)]);
   }
 
   synchronized void putAll(List<MerkleNode> nodes) {
