@@ -58,8 +58,12 @@ public final class AppendLog implements Closeable {
   private boolean ownsSpareFile;
   private @Nullable IOException failure;
 
-  private AppendLog(Path file, FileChannel channel, long fileSize) {
+  /** The temporary file until it replaces {@link #file}. */
+  private Path channelPath;
+
+  private AppendLog(Path file, Path channelPath, FileChannel channel, long fileSize) {
     this.file = file;
+    this.channelPath = channelPath;
     this.channel = channel;
     this.fileSize = fileSize;
   }
@@ -116,11 +120,12 @@ public final class AppendLog implements Closeable {
     Path temporaryFile = getTemporaryPath(file);
     FileChannel channel = openChannel(temporaryFile, StandardOpenOption.CREATE);
     try {
-      AppendLog log = new AppendLog(file, channel, channel.size());
+      AppendLog log = new AppendLog(file, temporaryFile, channel, channel.size());
       log.writeInitialRecords(records);
       channel.force(true);
       beforeRename.run();
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      log.channelPath = file;
       DurableFiles.syncParent(file);
       return log;
     } catch (IOException | RuntimeException e) {
@@ -137,7 +142,7 @@ public final class AppendLog implements Closeable {
    */
   public static AppendLog reuse(Path file) throws IOException {
     long fileSize = Files.size(file);
-    return new AppendLog(file, openChannel(file, StandardOpenOption.WRITE), fileSize);
+    return new AppendLog(file, file, openChannel(file, StandardOpenOption.WRITE), fileSize);
   }
 
   /**
@@ -241,7 +246,18 @@ public final class AppendLog implements Closeable {
   }
 
   private void writeAligned(ByteBuffer pages, long fileOffset) throws IOException {
-    DurableFiles.writeFully(channel, ALIGNED_BUFFER.get().clear().put(pages).flip(), fileOffset);
+    ByteBuffer aligned = ALIGNED_BUFFER.get().clear().put(pages).flip();
+    try {
+      DurableFiles.writeFully(channel, aligned, fileOffset);
+    } catch (ClosedChannelException e) {
+      throw e;
+    } catch (IOException e) {
+      // O_DIRECT reports a write that a limit truncates as unaligned. This one names the limit.
+      try (FileChannel buffered = FileChannel.open(channelPath, StandardOpenOption.WRITE)) {
+        DurableFiles.writeFully(buffered, aligned.rewind(), fileOffset);
+      }
+      throw e;
+    }
   }
 
   /** Moves bytes from {@code source} to {@code body}, and fills the rest with zeros. */

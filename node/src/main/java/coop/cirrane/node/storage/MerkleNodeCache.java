@@ -20,8 +20,7 @@ final class MerkleNodeCache {
     Arrays.setAll(
         slotsByLevel,
         level ->
-            new long
-                [SLOT_LENGTH * (int) Math.max(MIN_SLOT_COUNT, (long) leafSlotCount >> level)]);
+            new long[SLOT_LENGTH * (int) Math.max(MIN_SLOT_COUNT, (long) leafSlotCount >> level)]);
   }
 
   synchronized void putAll(List<MerkleNode> nodes) {
