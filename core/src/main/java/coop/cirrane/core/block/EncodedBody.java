@@ -2,6 +2,7 @@ package coop.cirrane.core.block;
 
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.range.Anchor;
 import coop.cirrane.core.range.RangeChoices;
@@ -9,6 +10,7 @@ import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.range.VoterAttestation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /**
@@ -29,6 +31,28 @@ public final class EncodedBody {
         BodyPart.Proposals.TAG,
         reader -> proposals.addAll(reader.readList(Limits.MAX_BATCH_SIZE, SignedProposal::read)));
     return proposals;
+  }
+
+  /**
+   * Hashes only the proposal at {@code position}. Empty if there is none, as in a body of an
+   * earlier rules version.
+   */
+  public Optional<SignedProposal> findProposal(int position) {
+    List<SignedProposal> found = new ArrayList<>();
+    int[] nextPosition = {0};
+    PartsBody.visitParts(
+        bytes,
+        BodyPart.Proposals.TAG,
+        reader -> {
+          for (int count = reader.readCount(Limits.MAX_BATCH_SIZE); count > 0; count--) {
+            if (nextPosition[0]++ == position) {
+              found.add(SignedProposal.read(reader));
+            } else {
+              var _ = SignedProposal.readWithKnownId(reader, Digest.ZERO);
+            }
+          }
+        });
+    return found.stream().findFirst();
   }
 
   public List<RangeRecord> readRecords() {

@@ -123,6 +123,14 @@ final class DecodedBlockCache {
         });
   }
 
+  /** For a reader that needs no other proposal of the block. It adds nothing to the cache. */
+  SignedProposal readProposal(long height, int position) {
+    return (batchesByHeight.getIfPresent(height) == null
+            ? readEncodedBody(height).findProposal(position)
+            : Optional.<SignedProposal>empty())
+        .orElseGet(() -> getBatch(height).proposals().get(position));
+  }
+
   private static List<SignedProposal> listLegacyProposals(ArchivedBlock archived) {
     return Stream.concat(
             archived.carriedProposals().stream(), archived.block().listProposals().stream())

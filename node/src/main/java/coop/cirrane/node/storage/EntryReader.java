@@ -139,21 +139,27 @@ final class EntryReader implements MerkleNodeSource {
   }
 
   EntryDetails getDetails(long ledgerIndex) {
+    return getDetails(ledgerIndex, false);
+  }
+
+  /** {@code isScattered} is whether the caller expects to need no other proposal of the batch. */
+  EntryDetails getDetails(long ledgerIndex, boolean isScattered) {
     DecisionCache.Item cached = store.getDecisions().findItem(ledgerIndex);
     if (cached != null && store.getManifest().holdsEntries(ledgerIndex, ledgerIndex + 1)) {
       return cached.details();
     }
     ArchivedBlock archived = getBlockOfEntry(ledgerIndex);
-    EntryDetails details = loadDetails(archived, ledgerIndex);
+    EntryDetails details = loadDetails(archived, ledgerIndex, isScattered);
     store.getDecisions().offerEntry(archived.height(), details);
     return details;
   }
 
-  private EntryDetails loadDetails(ArchivedBlock archived, long ledgerIndex) {
+  private EntryDetails loadDetails(ArchivedBlock archived, long ledgerIndex, boolean isScattered) {
     Entry entry = archived.getEntry(ledgerIndex);
     return switch (entry.content()) {
       case Entry.Decision decision ->
-          new EntryDetails(entry, Optional.of(getProposal(decision)), Optional.empty());
+          new EntryDetails(
+              entry, Optional.of(getProposal(decision, isScattered)), Optional.empty());
       case Entry.Offense _, Entry.Conflict _ ->
           new EntryDetails(
               entry,
@@ -163,7 +169,7 @@ final class EntryReader implements MerkleNodeSource {
     };
   }
 
-  private SignedProposal getProposal(Entry.Decision decision) {
+  private SignedProposal getProposal(Entry.Decision decision, boolean isScattered) {
     if (decision.count().isEmpty()) {
       return getOpeningBlock(decision.openingHash()).getProposal(decision.position());
     }
@@ -171,7 +177,9 @@ final class EntryReader implements MerkleNodeSource {
     if (page == null || page.firstNumber() != number - decision.position()) {
       page = store.getOpening(number);
     }
-    return store.getDecodedBlocks().getBatch(page.height()).proposals().get(decision.position());
+    return isScattered
+        ? store.getDecodedBlocks().readProposal(page.height(), decision.position())
+        : store.getDecodedBlocks().getBatch(page.height()).proposals().get(decision.position());
   }
 
   /** Throws {@link IllegalArgumentException} unless {@code head} has a root of this ledger. */

@@ -16,11 +16,15 @@ final class SearchResults {
 
   private static final int BLOCK_COST = 200;
 
+  /** Candidates that are this far apart rarely share a batch. */
+  private static final int MIN_SCATTERED_DISTANCE = 64;
+
   private final EntryReader reader;
   private final EntryFilter filter;
   private final int maxCount;
   private final List<EntryDetails> matches = new ArrayList<>();
   private long lastHeight = -1;
+  private long lastIndex;
   private int cost;
   private long valueByteCount;
 
@@ -35,8 +39,11 @@ final class SearchResults {
     long height = reader.getHeightOfEntry(ledgerIndex);
     boolean isNewBlock = height != lastHeight;
     cost += isNewBlock ? BLOCK_COST : 0;
+    boolean isScattered =
+        isNewBlock && lastHeight >= 0 && Math.abs(ledgerIndex - lastIndex) > MIN_SCATTERED_DISTANCE;
     lastHeight = height;
-    EntryDetails details = reader.getDetails(ledgerIndex);
+    lastIndex = ledgerIndex;
+    EntryDetails details = reader.getDetails(ledgerIndex, isScattered);
     if (filter.matches(details)) {
       if (isNewBlock) {
         reader.cacheLowSiblings(ledgerIndex);

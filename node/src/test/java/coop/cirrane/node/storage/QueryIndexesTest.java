@@ -10,6 +10,7 @@ import coop.cirrane.core.block.ReadPoint;
 import coop.cirrane.core.codec.CodecAssertions;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.archive.EntryDetails;
 import coop.cirrane.ledger.archive.EntryFilter;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -171,6 +173,32 @@ class QueryIndexesTest {
 
       KeyPrefixIndex.Search search = storage.getStore().searchKeyPrefix("o", _ -> {});
       assertEquals(List.of(1L, 0L), List.of(search.skipForward(0), search.skipBackward(1)));
+    }
+  }
+
+  @Test
+  void readsSingleProposalsForScatteredMatches() throws IOException {
+    RandomLedger ledger = RandomLedger.createUpgraded(1, 0, 0);
+    EngineChain chain = ledger.getChain();
+    List<SignedProposal> expected = new ArrayList<>();
+    for (int batch = 0; batch < 3; batch++) {
+      SignedProposal[] proposals =
+          IntStream.range(0, 100)
+              .mapToObj(_ -> chain.createPlainProposal(60_000))
+              .toArray(SignedProposal[]::new);
+      proposals[40 * batch] = chain.createProposal(RandomLedger.TYPE, "rare", "1");
+      expected.add(proposals[40 * batch]);
+      chain.vote(chain.openProposals(proposals), "y".repeat(100), chain.listNodeIndexes());
+    }
+    ledger.openFilledStorage(directory).close();
+
+    try (LedgerStorage storage = ledger.openStorage(directory)) {
+      EntryPage page =
+          storage
+              .getArchive()
+              .listEntries(EntryFilter.forKeyHistory(RandomLedger.TYPE, "rare"), 0, 10);
+      assertEquals(
+          expected, Lists.transform(page.entries(), details -> details.proposal().orElseThrow()));
     }
   }
 
