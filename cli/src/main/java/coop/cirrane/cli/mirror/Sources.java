@@ -2,7 +2,6 @@ package coop.cirrane.cli.mirror;
 
 import coop.cirrane.client.ChainFeed;
 import coop.cirrane.core.api.MirrorStatus;
-import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
@@ -32,15 +31,6 @@ final class Sources implements AutoCloseable {
   /** Below a read timeout, and above what a full segment takes at 5 Mbit/s. */
   private static final Duration SLOW_ANSWER_TIME = Duration.ofSeconds(4);
 
-  /**
-   * Under load, a waiting request would be answered at each commit, just when its source sends
-   * receipts. So after this many bytes at the end of the chain, the next request waits
-   * (journal/mirror.md).
-   */
-  private static final int BUSY_BYTE_COUNT = 32 << 10;
-
-  private static final Duration BUSY_INTERVAL = Duration.ofMillis(300);
-
   private static final Logger LOG = LoggerFactory.getLogger(Sources.class);
 
   private final List<Source> sources;
@@ -48,7 +38,6 @@ final class Sources implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("mirror-probe").daemon().factory());
   private volatile int activeIndex;
-  private long nextRequestNs = System.nanoTime();
 
   /** Final blocks, with the source that sent them. */
   record Fetched(ChainSegment segment, Source source) {}
@@ -72,7 +61,6 @@ final class Sources implements AutoCloseable {
    * while a source has shown more. One thread calls it.
    */
   Optional<Fetched> fetchBlocks(long fromHeight, Epoch epoch) throws InterruptedException {
-    TimeUnit.NANOSECONDS.sleep(nextRequestNs - System.nanoTime());
     Source source = sources.get(activeIndex);
     long dueHeight = getDueHeight();
     long startNs = System.nanoTime();
@@ -91,12 +79,7 @@ final class Sources implements AutoCloseable {
       selectNextSource();
     }
     if (segment.isEmpty()) {
-      nextRequestNs = startNs + RETRY_DELAY.toNanos();
-    } else if (lastHeight >= getHeight()
-        && ChainFeed.isShort(segment.get())
-        && segment.get().blocks().stream().mapToLong(Block::getBodyByteCount).sum()
-            >= BUSY_BYTE_COUNT) {
-      nextRequestNs = startNs + BUSY_INTERVAL.toNanos();
+      TimeUnit.NANOSECONDS.sleep(RETRY_DELAY.toNanos() - (System.nanoTime() - startNs));
     }
     return segment.map(found -> new Fetched(found, source));
   }
