@@ -1,0 +1,42 @@
+# Reports and key prefixes on a mirror
+
+`report` fetched and proved every decision: 37 s for the 100,000 that `--json` lists, on three busy cores, so about 20 hours for a year.
+
+## Counts
+
+A late ballot changes a decision's counts until its deadline, up to 30 days later.
+
+| Option | Verdict |
+| --- | --- |
+| Apply deltas during execution | It needs each decided column until its deadline, and a second implementation of which ballot counts. Not built. |
+| Count a day once its deadlines have passed | The last 30 days, 16 million entries, would be read for each report. Not built. |
+| Count chunks with the tally's own code, and again after a block votes near them | Chosen. The index's rows of voted pages tell without reading a block. |
+
+A chunk has at most 8,192 entries and ends at midnight, so whole days need no ballots, and another period at most two chunks. Each states the heights for which it holds, so
+mirrors give equal answers at one height. The rows are in the ledger's index, which is never ahead of the blocks, so they need no recovery of their own.
+
+Counting first took 60 us per entry on busy cores, 44% of it to build the ballots' text one character at a time. A table by packed byte replaced that; it was not timed by itself.
+The indexes of 2 million entries are complete 19 to 21 s after their copy ends.
+
+| A year's report as text, with 1,000 proved decisions | s |
+| --- | --- |
+| 2 million entries, quiet machine, median of three in each of three runs | 2.4; 2.0; 2.1 |
+| 20 million, three busy cores | 2.2 |
+
+## Key prefixes
+
+Rows by key and then by position make a prefix of many keys seek once per key. Rows by run of 65,536 entries and then by key take one scan per run, whatever the prefix:
+8 ms to find that 20 million entries have no match.
+
+## Scattered matches
+
+The search was cheap, but each match decoded three blocks with every hash: its own, its opening, and its own again for the inclusion path. Pages of 100 matches:
+
+| Change | Median, ms | Conditions |
+| --- | --- | --- |
+| None | 140 to 190 | 2 million, busy cores |
+| Headers without entries; the path's low siblings while the block is at hand | 57 to 87 | 2 million, quiet machine, so not comparable |
+| Before one proposal is decoded instead of its batch: a rare key; a rare member | 123, 110, 98; 87, 65, 68 | 20 million, busy cores, alternating |
+| After | 82, 84, 85; 80, 71, 58 | The same |
+
+The worst pages still take up to 204 ms, against a target of 100. What remains is the hash chain of the entry's block, which the format derives instead of storing.
