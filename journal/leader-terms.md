@@ -53,18 +53,26 @@ Admission control needs two more rules. A flooding member's proposals wait a sec
 therefore counts only after 5 s if its member got 500 a second in the last 8 blocks, which is what an honest leader gives any backlog. And a node refuses proposals once they wait a second, which could hide
 a leader that throttles a member, so it objects after half the time while it refuses.
 
-In a cluster with relays the leader hears it first, and all nodes one timeout later. Otherwise an overloaded leader would cause 360,000 messages per term at 600 nodes.
+In a cluster with relays the leader hears it first, and all nodes 300 ms later, or 800 in a backlog. Otherwise an overloaded leader would cause 360,000 messages per term at 600 nodes.
 
 | Faulty behavior | Before | Now |
 | --- | --- | --- |
 | A leader commits nothing, or only empty blocks | 1.9 s | The same |
 | A leader omits one node's input | 1.9 s | 1.7 s after the input, and 2.1 s with relays |
 | Any node objects to every term | | The old behavior |
-| A leader delays every input by less than 1.25 s | 1.9 s per window of its own | **Until its cycle ends** |
+| A leader delays every input by 0.6 to 1.25 s | 1.9 s per window of its own | About 12 s |
+| It feigns a backlog, and delays inputs by 1.25 to 5 s | The same | About 12 s, or a quarter of its term |
+| It delays inputs by less than 0.6 s, or 1.25 s in a feigned backlog | The same | **Until its cycle ends** |
 
-The last row is the price. Faulty nodes can also end the honest terms early, and so lead most of the time, with up to 1.25 s for a proposal and again for its ballots. A leader that delayed all by
-1.05 s made a simulated decision take 2.3 s (`knownIssueALeaderThatDelaysEveryInputByASecondKeepsItsTerm`). That is under the required 3 s, but it is the median too, and busy nodes tolerate twice as much. A lower threshold would make honest nodes object under every backlog. A limit on a term that grows with the earlier terms bounds the faulty share at
-half at best.
+The last row is the price (`knownIssueALeaderThatDelaysEveryInputALittleKeepsItsTerm`). Faulty nodes can also end the honest terms early, and so lead most of the time. A leader that delayed
+all by 1.05 s made a simulated decision take 2.3 s, which is then the median too, and busy nodes tolerate twice as much. For the two rows above it, a node sums the time in which its inputs are slow, and
+objects at 10 s.
+
+| Further bound | Why not |
+| --- | --- |
+| Lower thresholds | Honest leaders of 600 nodes exceed them under delayed votes, and each change adds to the backlog |
+| A node that is served slowly nullifies without objecting, so that it takes a third of the weight | Nodes below that third lose their votes in every window, just when the quorum is slow |
+| A limit on a term that grows with the earlier terms | It bounds the faulty share at half at best |
 
 ## On 600 nodes
 

@@ -339,7 +339,10 @@ final class EpochInstance {
         voter.hasRefusedBlockTime()
             || (context.leadsWithin(certificates.getCurrentWindow(), Tuning.UPCOMING_WINDOW_COUNT)
                 && !heartbeats.isBusyLeader()),
-        pacemaker.isViewOverdue() || objector.hasObjected() || caster.isMissingWindows(targets));
+        pacemaker.isViewOverdue()
+            || (heartbeats.isBusyLeader() && pacemaker.getTermWorkMs() >= Tuning.TERM_WORK_MS)
+            || objector.hasObjected()
+            || caster.isMissingWindows(targets));
     context.requestAdvance();
   }
 

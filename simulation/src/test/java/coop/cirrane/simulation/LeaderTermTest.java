@@ -127,9 +127,12 @@ class LeaderTermTest extends ClusterTest {
     assertTrue(gapMs < 500, "no block for " + gapMs + " ms");
   }
 
-  /** With {@code feignsHandover}, the leader sends only that node a nullify vote in each window. */
+  /**
+   * With {@code feignsHandover}, the leader sends only that node a nullify vote in each window.
+   * That case ends in a renewal view, after which the successor waits 200 ms for a finalization.
+   */
   @ParameterizedTest(name = "usesRelays={0}, feignsHandover={1}")
-  @CsvSource({"false, false, 2200", "true, false, 2500", "true, true, 2500"})
+  @CsvSource({"false, false, 2200", "true, false, 2500", "true, true, 2700"})
   void oneNodeEndsALongTermThatOmitsItsProposal(
       boolean usesRelays, boolean feignsHandover, int maxDelayMs) {
     Behavior censor =
@@ -171,42 +174,57 @@ class LeaderTermTest extends ClusterTest {
     assertTrue(delayMs <= maxDelayMs, "the proposal took " + delayMs + " ms");
   }
 
-  @Test
-  @Tag("known-issue")
-  void knownIssueALeaderThatDelaysEveryInputByASecondKeepsItsTerm() {
+  /** Returns how long a leader that delays all inputs keeps its term, up to 14 s. */
+  private long measureDelayingTermMs(int delayMs, boolean feignsBacklog) {
     boolean[] isActive = {false};
     Behavior delayer =
         new Behavior() {
           @Override
           public void receive(NodeProcess process, String peerId, Message message) {
-            if (isActive[0]
-                && (message instanceof Message.InputSubmission
-                    || message instanceof Message.Records)) {
-              process.schedule(1_050, () -> process.deliver(peerId, message));
-            } else {
+            boolean isInput =
+                message instanceof Message.InputSubmission || message instanceof Message.Records;
+            if (isActive[0] && isInput) {
+              process.schedule(delayMs, () -> process.deliver(peerId, message));
+            } else if (!(message instanceof Message.Objection)) {
               process.deliver(peerId, message);
             }
           }
         };
-    start(createOptions(1, 9).setBehavior(0, delayer));
+    start(createOptions(1, 4).setBehavior(0, delayer).setConfig(Configs.createWithInterval(100)));
     rotateLeaderUntil(leader -> !leader.isHonest() && !isNextLeader(leader));
+    cluster.getNode(0).setClockOffsetMs(feignsBacklog ? -500 : 0);
     isActive[0] = true;
-    for (int count = 0; count < 100; count++) {
-      // Its own proposals keep the cluster from being idle.
-      SignedProposal own = client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME);
-      cluster.getNode(0).execute(replica -> replica.submitProposal(own));
-      cluster.advanceTime(Duration.ofMillis(50));
-    }
     long startMs = cluster.getWallTimeMs();
-    SignedProposal proposal =
-        client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME);
-    cluster.getNode(8).execute(replica -> replica.submitProposal(proposal));
+    // Its own proposals keep the cluster from being idle.
+    for (int count = 0; count < 350 && !cluster.getLeader().isHonest(); count++) {
+      for (int index = 0; index < (feignsBacklog && count < 25 ? 4 : 1); index++) {
+        SignedProposal own =
+            client.createProposal(
+                ProposalType.DISPATCH_RULE,
+                "key",
+                "1".repeat(feignsBacklog ? 16_000 : 1),
+                LIFETIME);
+        cluster.getNode(0).execute(replica -> replica.submitProposal(own));
+      }
+      cluster.advanceTime(Duration.ofMillis(40));
+    }
+    return cluster.getWallTimeMs() - startMs;
+  }
 
-    submitUntil(() -> client.findOutcome(proposal).isPresent());
+  @ParameterizedTest(name = "delayMs={0}, feignsBacklog={1}")
+  @CsvSource({"1050, false", "3000, true"})
+  void aLeaderThatDelaysEveryInputLosesItsTermAfterTenSeconds(int delayMs, boolean feignsBacklog) {
+    long termMs = measureDelayingTermMs(delayMs, feignsBacklog);
+    assertTrue(termMs > 10_000 && termMs < 13_000, "the term lasted " + termMs + " ms");
+  }
 
-    long delayMs = cluster.getWallTimeMs() - startMs;
-    assertTrue(delayMs < 3_000, "the proposal took " + delayMs + " ms");
-    assertEquals(0, cluster.getLeader().getIndex(), "once this is fixed, expect another leader");
+  @ParameterizedTest(name = "delayMs={0}, feignsBacklog={1}")
+  @CsvSource({"400, false", "1000, true"})
+  @Tag("known-issue")
+  void knownIssueALeaderThatDelaysEveryInputALittleKeepsItsTerm(
+      int delayMs, boolean feignsBacklog) {
+    assertEquals(
+        14_000, measureDelayingTermMs(delayMs, feignsBacklog), "once this is fixed, expect less");
   }
 
   @Test

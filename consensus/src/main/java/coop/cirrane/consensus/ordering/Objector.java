@@ -18,7 +18,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 
 /**
  * Ends the term of a leader that commits blocks and omits an input of this node. Nobody checks an
@@ -27,6 +27,9 @@ import java.util.stream.Stream;
  */
 public final class Objector {
   private static final int BUSY_PERCENT = 50;
+
+  /** How long a term may keep inputs waiting just below the threshold, or in a backlog above it. */
+  private static final long MAX_SLOW_TIME_MS = 10_000;
 
   /** Just under the proposals per second that an honest leader gives a member with a backlog. */
   private static final int SERVED_PROPOSAL_RATE = 500;
@@ -39,6 +42,9 @@ public final class Objector {
   private final InputPipeline pipeline;
   private final EscalatedInput escalatedInput;
 
+  /** Decisions wait for these nodes, and fewer of them cause fewer false objections. */
+  private final boolean isHeavyNode;
+
   private final Queue<Block> recentBlocks = EvictingQueue.create(8);
 
   /** The first window of the term that the following fields describe. */
@@ -47,13 +53,14 @@ public final class Objector {
   private final BitSet objectors = new BitSet();
   private long firstReceivedMs;
   private long sentMs;
-  private long endingMs;
+  private long slowTimeMs;
   private boolean isLeaderInformed;
 
   /** The notarized view at {@link #sampleMs}. Inputs are judged once the tip has reached it. */
   private long sampleView = Views.BASE_VIEW;
 
   private long sampleMs = ReplicaContext.NEVER_MS;
+  private long searchMs = ReplicaContext.NEVER_MS;
   private long nextSearchMs = ReplicaContext.NEVER_MS;
   private long committedMs = ReplicaContext.NEVER_MS;
   private long refusedMs = ReplicaContext.NEVER_MS;
@@ -74,6 +81,7 @@ public final class Objector {
     this.availability = availability;
     this.pipeline = pipeline;
     this.escalatedInput = escalatedInput;
+    isHeavyNode = context.schedule.streamHeavyNodes().anyMatch(index -> index == context.selfIndex);
   }
 
   public void onObjection(int senderIndex, long window) {
@@ -95,7 +103,7 @@ public final class Objector {
       termWindow = pacemaker.getTermWindow();
       objectors.clear();
       sentMs = ReplicaContext.NEVER_MS;
-      endingMs = ReplicaContext.NEVER_MS;
+      slowTimeMs = 0;
       isLeaderInformed = false;
     }
   }
@@ -125,19 +133,21 @@ public final class Objector {
     followTerm();
     long nowMs = context.getNowMs();
     long timeoutMs = pacemaker.getTimeoutMs();
-    // A leader can announce its end to this node alone, so that excuses it only once.
-    if (endingMs == ReplicaContext.NEVER_MS && pacemaker.isTermEnding()) {
-      endingMs = nowMs;
-    }
-    if (context.selfIndex < 0 || nowMs - endingMs < timeoutMs) {
+    if (context.selfIndex < 0) {
       return;
     }
+    // A leader can announce its end to this node alone, so that only postpones the messages.
+    long extraMs = pacemaker.isTermEnding() ? timeoutMs / 4 : 0;
+    // In a backlog, an honest leader needs longer to hand over.
+    long pauseMs = (availability.hasBacklog() ? 2 * timeoutMs : timeoutMs * 3 / 4) + extraMs;
     // A node would otherwise time out a leader that never got the objection.
-    if (!objectors.isEmpty() && !isLeaderInformed && nowMs - firstReceivedMs >= timeoutMs / 4) {
+    if (!objectors.isEmpty()
+        && !isLeaderInformed
+        && nowMs - firstReceivedMs >= timeoutMs / 4 + extraMs) {
       informLeader();
     }
     // Without commits the term ends anyway, and every node would object at once.
-    if (nowMs - sentMs < timeoutMs
+    if (nowMs - sentMs < pauseMs
         || nowMs - committedMs > 2 * timeoutMs
         || isContestedByHonestNode()) {
       return;
@@ -199,33 +209,55 @@ public final class Objector {
             || availability.findDeclineReason().isPresent();
     long delayMs = Tuning.OBJECTION_DELAY_MS * (isSlow ? 2 : 1);
     long endMs = judgedMs - pacemaker.getRoundTripMs();
-    // A change of leader adds to a backlog, so each successor would get an objection in turn.
-    if (availability.hasBacklog()) {
-      return pacemaker.getTermWorkMs() < Tuning.BACKLOG_OBJECTION_DELAY_MS
-              || endMs - Tuning.BACKLOG_OBJECTION_DELAY_MS < resumedMs
-          ? Optional.empty()
-          : findInputBefore(endMs - Tuning.BACKLOG_OBJECTION_DELAY_MS);
-    }
     if (pacemaker.getTermWorkMs() < Tuning.OBJECTION_DELAY_MS || endMs - delayMs < resumedMs) {
       return Optional.empty();
     }
-    // Refusals keep the wait near a second, and would hide a leader that throttles a member.
-    Stream<Inputs> throttled =
-        nowMs - refusedMs < delayMs
-            ? pipeline
-                .streamOverdueInputs(endMs - delayMs / 2)
-                .filter(input -> !input.proposals().isEmpty())
-            : Stream.empty();
+    long longWaitStartMs = endMs - Tuning.BACKLOG_OBJECTION_DELAY_MS;
+    // A change of leader adds to a backlog, so each successor would get an objection in turn.
+    if (availability.hasBacklog()) {
+      Optional<Inputs> slow = findInputBefore(endMs - delayMs);
+      if (addSlowTime(slow.isPresent())) {
+        return slow;
+      }
+      return slow.isPresent()
+              && pacemaker.getTermWorkMs() >= Tuning.BACKLOG_OBJECTION_DELAY_MS
+              && longWaitStartMs >= resumedMs
+          ? findInputBefore(longWaitStartMs)
+          : Optional.empty();
+    }
     Map<String, Boolean> isServedByMember = new HashMap<>();
-    return Stream.concat(pipeline.streamOverdueInputs(endMs - delayMs), throttled)
-        .filter(input -> !isServed(input, isServedByMember))
-        .filter(this::needsBlock)
+    Predicate<Inputs> isOmitted = input -> !isServed(input, isServedByMember) && needsBlock(input);
+    // Refusals keep the wait near a second, and would hide a leader that throttles a member.
+    boolean isRefusing = nowMs - refusedMs < delayMs;
+    Optional<Inputs> slow =
+        pipeline
+            .streamOverdueInputs(endMs - delayMs / 2)
+            .filter(input -> isHeavyNode || (isRefusing && !input.proposals().isEmpty()))
+            .filter(isOmitted)
+            .findFirst();
+    if (addSlowTime(slow.isPresent())
+        || (isRefusing && slow.filter(input -> !input.proposals().isEmpty()).isPresent())) {
+      return slow;
+    }
+    return pipeline
+        .streamOverdueInputs(endMs - delayMs)
+        .filter(isOmitted)
         .findFirst()
         .or(
             () ->
                 isServedByMember.containsValue(true)
-                    ? findInputBefore(endMs - Tuning.BACKLOG_OBJECTION_DELAY_MS)
+                    ? findInputBefore(longWaitStartMs)
                     : Optional.empty());
+  }
+
+  /**
+   * Returns whether inputs have been slow for too long in this term. Prompt ones lower that time.
+   */
+  private boolean addSlowTime(boolean hasSlowInput) {
+    long elapsedMs = Math.min(context.getNowMs() - searchMs, pacemaker.getTimeoutMs());
+    searchMs = context.getNowMs();
+    slowTimeMs = Math.max(0, slowTimeMs + (hasSlowInput ? elapsedMs : -elapsedMs / 3));
+    return hasSlowInput && slowTimeMs >= MAX_SLOW_TIME_MS;
   }
 
   private Optional<Inputs> findInputBefore(long timeMs) {
@@ -241,7 +273,6 @@ public final class Objector {
   }
 
   private boolean isServed(String memberId) {
-    nextSearchMs = context.getNowMs() + pacemaker.getTimeoutMs() / 2;
     long proposalCount =
         recentBlocks.stream()
             .skip(1)
@@ -250,13 +281,23 @@ public final class Objector {
             .count();
     LongSummaryStatistics timesMs =
         recentBlocks.stream().mapToLong(block -> block.header().timestampMs()).summaryStatistics();
-    return proposalCount > 0
-        && 1_000 * proposalCount >= SERVED_PROPOSAL_RATE * (timesMs.getMax() - timesMs.getMin());
+    boolean isServed =
+        proposalCount > 0
+            && 1_000 * proposalCount
+                >= SERVED_PROPOSAL_RATE * (timesMs.getMax() - timesMs.getMin());
+    pauseSearch(isServed);
+    return isServed;
   }
 
-  /** Inputs that no block can hold are tried again only after a pause. */
   private boolean needsBlock(Inputs input) {
-    nextSearchMs = context.getNowMs() + pacemaker.getTimeoutMs() / 2;
-    return escalatedInput.needsBlock(context.selfIndex, input);
+    boolean needsBlock = escalatedInput.needsBlock(context.selfIndex, input);
+    pauseSearch(!needsBlock);
+    return needsBlock;
+  }
+
+  /** A check is costly, and a search that skips an input repeats it for each further one. */
+  private void pauseSearch(boolean isSkipped) {
+    long pauseMs = isSkipped ? pacemaker.getTimeoutMs() / 2 : 2 * Tuning.TICK_INTERVAL_MS;
+    nextSearchMs = Math.max(nextSearchMs, context.getNowMs() + pauseMs);
   }
 }
