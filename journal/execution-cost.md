@@ -30,6 +30,9 @@ state keeps one reader of its pages, where each record that a leader assessed ha
 An array is reused only if the committed block itself copied the tally, since no valid state can then share an earlier version. Reusing whenever two versions differ would be wrong: a fork across a boundary can leave a descendant with the
 older object. An abandoned block that still runs reads the replacement.
 
+The first pool held 16 MiB and was cleared when full. On 600 nodes a block replaces about 105 tallies of 85 KB, whose lengths drift, and the pool's misses were 19% of all allocation. It now holds 32 MiB and evicts the least recently
+used length. A replayed final block modifies its parent's tallies and copies none. Neither change was measured on 600 nodes.
+
 ## Pairs instead of ranges
 
 A record was a list of pages, each with a range of its words. It is now a flat list of pairs of a page and a word, and a direct-mapped table finds the page.
@@ -68,6 +71,19 @@ The node was stopped for a part of every 20 ms, for 30 s under `delayed`. Each r
 | 70%, on a busier machine | 338 | 10% | 286 to 1,576 |
 
 Such a node reads its messages in order, so it still verifies and signs blocks whose certificates wait in its sockets. That is about a sixth of its time.
+
+## Catching up
+
+The replay benchmark stopped a follower for 30 s, at 600 voters and 3,000 proposals a second. The figures are seconds from its return to its first timely vote, in three alternating runs on a quiet AMD EPYC, without the startup cache.
+The later build has every change of the same period, except the second pool and final blocks without copies.
+
+| Votes | Before | After |
+| --- | --- | --- |
+| `delayed` | Over 16, 9.9, 11.0 | 10.1, 12.4, 15.6 |
+| `independent` | 8.9, 7.0, 6.8 | 7.1, 9.6; the benchmark itself failed in the third run |
+
+The collector's time fell from about 65 to 27 ms/s, but the node caught up no sooner. Five times the peak rate means 7.5 s, which `delayed` misses. With the two remaining changes, one run under `delayed` on the shared Xeon took 8.4 s, against 8.9 to 10.9 s before them.
+In one restart after 10 s, also without the startup cache, the node cast its first ballot after 17 s and no timely vote within 25 s. Its core was saturated, and the optimizing compiler got 86 ms/s.
 
 ## What stands in the way
 

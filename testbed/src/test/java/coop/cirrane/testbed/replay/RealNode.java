@@ -6,7 +6,6 @@ import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
@@ -127,8 +126,11 @@ final class RealNode implements AutoCloseable {
         timesNs.put(
             task.resolve(name.replaceAll("[-#:]?\\d+(-\\d*)*$", "").replaceAll("[ /]", "_")),
             Long.parseLong(times.substring(0, times.indexOf(' '))));
-      } catch (NoSuchFileException _) {
-        // The thread has ended.
+      } catch (IOException exception) {
+        // For a thread that has exited, open fails with ENOENT and read with ESRCH.
+        if (Files.exists(task)) {
+          throw exception;
+        }
       }
     }
     return timesNs;
