@@ -1,6 +1,6 @@
 # The archive tier
 
-A full node stores 590 B per entry at the peak, of which 55 B are its index.
+A full node stores 590 B of segments and 55 B of index per entry at the peak.
 
 | Question | Options | Chosen, and why |
 | --- | --- | --- |

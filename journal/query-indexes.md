@@ -16,7 +16,7 @@ A chunk has at most 8,192 entries and ends at midnight, so whole days need no ba
 mirrors give equal answers at one height. The rows are in the ledger's index, which is never ahead of the blocks, so they need no recovery of their own.
 
 Counting first took 60 us per entry on busy cores, 44% of it to build the ballots' text one character at a time. A table by packed byte replaced that; it was not timed by itself.
-The indexes of 2 million entries are complete 19 to 21 s after their copy ends.
+The indexes of 2 million entries are complete 18 to 21 s after their copy ends.
 
 | A year's report as text, with 1,000 proved decisions | s |
 | --- | --- |

@@ -17,8 +17,10 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,6 +98,42 @@ class ObjectStoreTest {
               && !trace.contains("KEYID")
               && !trace.contains("SECRET"),
           trace);
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @ParameterizedTest(name = "status={0}")
+  @ValueSource(ints = {412, 501})
+  void writesANewObjectConditionallyIfTheServerCan(int status) throws IOException {
+    List<Boolean> conditions = new CopyOnWriteArrayList<>();
+    HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            var _ = exchange.getRequestBody().readAllBytes();
+            conditions.add("*".equals(exchange.getRequestHeaders().getFirst("If-None-Match")));
+            exchange.sendResponseHeaders(conditions.getLast() ? status : 200, -1);
+          }
+        });
+    server.start();
+    Path file = directory.resolve("credentials");
+    SecretFiles.write(file, "AWS_ACCESS_KEY_ID=KEYID\nAWS_SECRET_ACCESS_KEY=SECRET\n");
+    try (ObjectStore store =
+        ArchiveUrl.parse(
+                "s3://ledger?endpoint=http://127.0.0.1:"
+                    + server.getAddress().getPort()
+                    + "&credentials_file="
+                    + file)
+            .openStore()) {
+      if (status == 412) {
+        assertThrows(
+            FileAlreadyExistsException.class, () -> writeBytes(store, "first", new byte[1], false));
+      } else {
+        writeBytes(store, "first", new byte[1], false);
+      }
+      assertEquals(status == 412 ? List.of(true) : List.of(true, false), conditions);
     } finally {
       server.stop(0);
     }
