@@ -103,3 +103,19 @@ Later runs put six nodes on a machine.
 ## With those changes reverted
 
 The question: is the collapse gone?
+
+One run of `93ef6a04`, with six nodes on a machine, so the layout has a share in the gain. No outcome was wrong, and no node stayed behind.
+
+| Step | p50; p90; p99, ms | No receipt | Blocks/s | Records/s | Median core; resident MB |
+| --- | --- | --- | --- | --- | --- |
+| `cold` | 374; 424; 487 | 0 | 13.0 | 90 | 0.46; 629 |
+| `delayed` | 402; 608; 4,544 | 0 | 9.9 | 3,190 | 0.62; 800 |
+| `epoch-change` | 398; 586; 4,292 | 0 | 10.3 | 3,171 | 0.63; 815 |
+| `pause-delayed` | 468; 1,685; 7,659 | 109 of 149,932, all refused | 8.6 | 2,541 | 0.59; 983 |
+
+The p99 under delayed votes came from two of the nine generators. For tens of seconds, the receipts from all of a generator's nodes were up to 19 s late at once, while those of the other seven generators were within 0.33 s of the first client's.
+A generator needed 5 to 7 ms of CPU time per receipt, and both had high scheduling delays. Later runs have twelve generators of eight cores.
+
+## 1,000 nodes
+
+The question: does a ledger of 1,000 nodes start and decide at the peak at all, and what do the 400 further nodes cost? It has never run.
