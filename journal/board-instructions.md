@@ -44,3 +44,14 @@ A reload or a restart judged awaiting ballots again, so a new `default: yes` pas
 
 Ballots that only await a corrected file are not held. Otherwise a minute with a typing error would leave 180,000 tariffs to be released.
 Thirteen tests had used a change from `manual` to another vote to start a backlog; they now begin with a misspelled type.
+
+## Cost
+
+Seven nodes on 32 cores, `bench --rate 3000 --warmup 5s --duration 15s --votes delayed --backlog 30000`, alternating, with a policy that has no board. Notifications were not part of this build.
+
+| Build | CPU time of all nodes, with their start | p99 | Mean resident memory |
+| --- | --- | --- | --- |
+| Before | 373, 367 s | 78, 73 ms | 596, 618 MB |
+| With holds and the board's service | 359, 353 s | 75, 74 ms | 620, 593 MB |
+
+No cost is visible in these two pairs. In a first pair, both builds exceeded the limit of 100 s per run and printed nothing; the cause was not examined.

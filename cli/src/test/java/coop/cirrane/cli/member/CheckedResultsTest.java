@@ -200,7 +200,7 @@ class CheckedResultsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"flag, true, benar", "price, 15, fifteen lei", "limits, [5], none"})
+  @CsvSource({"flag, true, tiesa", "price, 15, fifteen lei", "limits, [5], none"})
   void refusesBareTextForAKeyOfAnotherJsonType(String key, String value, String text)
       throws IOException {
     proposeRow(key, value).assertExitCode(0);
