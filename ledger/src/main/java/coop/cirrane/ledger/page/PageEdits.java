@@ -49,8 +49,8 @@ public final class PageEdits {
 
   private long[] lastNumbers = new long[16];
 
-  /** Direct-mapped by a number that was found on the page. */
-  private final @Nullable PageEditor[] recentPages = new PageEditor[RECENT_SLOT_COUNT];
+  /** Direct-mapped by a number that was found on the page. Empty until a page is found. */
+  private @Nullable PageEditor[] recentPages = new PageEditor[0];
 
   private boolean hasColdPage;
   private final NavigableMap<Long, Page> nextPages = new TreeMap<>();
@@ -71,13 +71,18 @@ public final class PageEdits {
   /** Returns the parent's page that holds {@code number}, or else the next one, or null. */
   public @Nullable PageEditor findPage(long number) {
     PageEditor page = findOrLoadPage(number);
-    recentPages[getRecentSlot(number)] = page;
+    if (page != null) {
+      if (recentPages.length == 0) {
+        recentPages = new PageEditor[RECENT_SLOT_COUNT];
+      }
+      recentPages[getRecentSlot(number)] = page;
+    }
     return page;
   }
 
   /** Returns the page that holds {@code number} if that needs no search, or else null. */
   public @Nullable PageEditor findRecentPage(long number) {
-    PageEditor page = recentPages[getRecentSlot(number)];
+    PageEditor page = recentPages.length == 0 ? null : recentPages[getRecentSlot(number)];
     return page != null && page.layout().containsNumber(number) ? page : null;
   }
 
