@@ -1,5 +1,7 @@
 package coop.cirrane.node.transport;
 
+import static java.util.Objects.requireNonNull;
+
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.node.config.TlsKey;
 import io.netty.channel.Channel;
@@ -9,19 +11,25 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 
 /** Mutual TLS 1.3 on BoringSSL. */
 final class PeerTls {
   private final SslContext serverContext;
   private final SslContext clientContext;
+  private final AtomicReference<Predicate<Digest>> clientFilter;
 
   PeerTls(TlsKey key, Predicate<Digest> isKnownClient) throws IOException {
+    // A local variable, so that the trust manager does not refer to this object and its contexts.
+    AtomicReference<Predicate<Digest>> filter = new AtomicReference<>(isKnownClient);
+    clientFilter = filter;
     serverContext =
         build(
             SslContextBuilder.forServer(key.privateKey(), key.certificate())
                 .clientAuth(ClientAuth.REQUIRE)
-                .trustManager(new PinnedTrustManager(isKnownClient)));
+                .trustManager(
+                    new PinnedTrustManager(hash -> requireNonNull(filter.get()).test(hash))));
     // The expected key differs per peer, so Connection compares it before it sends or accepts a
     // frame.
     clientContext =
@@ -39,6 +47,11 @@ final class PeerTls {
         .sslProvider(SslProvider.OPENSSL)
         .protocols("TLSv1.3")
         .build();
+  }
+
+  /** BoringSSL holds the trust manager as a root, which would keep a stopped node in memory. */
+  void refuseAllClients() {
+    clientFilter.set(_ -> false);
   }
 
   SslHandler createHandler(Channel channel, boolean isClient) {

@@ -499,5 +499,6 @@ public final class PeerTransport implements AutoCloseable {
   @Override
   public void close() {
     sockets.close();
+    tls.refuseAllClients();
   }
 }
