@@ -26,3 +26,7 @@ Native memory tracking showed it. Each thread now has one aligned buffer.
 `strace` counted 4.2 and 4.8 in these runs, against a budget of 3: one for the block, 2.5 to 3.2 for the journal, and 0.6 to 0.7 in the background. The journal syncs
 the notarize vote, the finalize vote and the ballot apart, since each leaves at another moment, and waiting for the next would add far more latency than a sync does.
 The block's sync overlaps the check of its signatures. Sharing it with the notarize vote would need one log for the node and the signer, which can be another process, and was not built.
+
+A file size limit truncates a direct write to an unaligned length, which Linux reports as an invalid argument. The `full_disk` scenario found that. A failed write is now repeated through the page cache, only to get its cause.
+
+On 600 machines at 7/s, the median node wrote 655 KB a second, which is 94 KB per decision, and the worst 1,475.

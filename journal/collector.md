@@ -154,3 +154,22 @@ While it replayed a pause of 30 s, the heap reached 447 MB and the process 771.
 **That failed on 600 machines, and was reverted.** The heap grew to 780 MB for 236 MB of live data, against 500 MB in the run before, and pauses doubled to a mean of 37 ms; other changes made that run slower too.
 Real blocks were twice as large as the emulated ones, so about 55 MB were in flight and the survivor space overflowed again. Marking ran without a break, and a cycle lasts about ten collections
 however far apart they are. It thus took 8 s in place of 4, and twice as much garbage outlived it.
+
+With the earlier settings and fewer decoded blocks in flight, the next run on 600 machines had 761 MB on the median node under `delayed`, and 874 on the worst. After a pause of the three heaviest it had 931 and 1,270.
+The limit of 768 MB is thus missed. The collector took 37 ms a second.
+
+Shorter cycles look promising, but ran only against emulated peers and are not used. These are single runs with blocks every 150 ms, two at a time:
+
+| Options | Heap, MB | Marking, ms/s | Median pause, ms |
+| --- | --- | --- | --- |
+| The launcher's | 400; 379 | 7; 4 | 14; 12 |
+| `G1MixedGCCountTarget=4`, `G1OldCSetRegionThresholdPercent=20`, `G1MixedGCLiveThresholdPercent=60` | 374 | 4 | 10 |
+| Those, and marking from 65%; from 70% | 325; 320 | 13; 8 | 14; 10 |
+
+## Long deadlines
+
+Four nodes with the 128 MB young generation and no startup cache took 7,000 unanimous proposals a second with deadlines of an hour, in sets of 50 per signature. After 20 minutes 7.8 million proposals were before
+their deadline, 72% of an hour of the peak, and none had failed. The live heap was 151 MB at about 7 million. Resident memory was 664 to 743 MB, and had peaked at 744 to 796.
+
+The lightest node was then wiped. It fetched a checkpoint of 401 MB with 8.0 million entries in 73 s, under that load, and rejoined 86 s after its start with a peak of 638 MB. The other nodes
+peaked at 842 MB. In that round 290,856 of 844,600 proposals failed, which we attribute to the wiped node's own clients but did not check. Tallies of 600 voters were not part of this test.
