@@ -37,7 +37,7 @@ The new check did not catch the one lost-vote bug that was known beforehand, [a 
 
 ### Before the last changes
 
-The load average was 50 to 140, and most runs had the lowest priority.
+The load average was 50 to 140, and other work shared every core.
 
 | Check | Commit | Result |
 | --- | --- | --- |
@@ -50,6 +50,8 @@ The load average was 50 to 140, and most runs had the lowest priority.
 | `every_ballot`, 48 nodes | `c62e0191` | Passed; see [below](#48-nodes) |
 | 16 scenarios: all but `smoke`, `fast_sync`, `every_ballot` and the Byzantine ones | `be6636fa` | 15 passed. **`full_disk` failed**: a direct write that the limit cut short stopped the node with `Invalid argument`, which does not name the cause. |
 | `bin/upgrade-test --seed 2`, one round from each of `d5b40f0` and `12e01976` | `6f258f72` | Passed |
+| `smoke`, `fast_sync`, `random` | `6f258f72` | Passed |
+| The 81 reproductions | `6f258f72` | 64 passed. The same 12 fail in their set-up, and **five more** (7). |
 | 290 offenses under weight changes, while two or all of seven nodes were killed | `be6636fa` | 288 were matched. Two ballot offenses were reported unproved (6). |
 | The fuzzers at three times their length, and the vectors | `a1c4c32f` | **Two tests failed**: a manifest's first byte did not survive decoding, and an error text named the earlier peer protocol. The Wycheproof file was not available. |
 | `spec/check` | `a1c4c32f` | All 152 cases passed |
@@ -64,6 +66,7 @@ The load average was 50 to 140, and most runs had the lowest priority.
 4. A kill of one or all nodes right after the acknowledgment; a pause over three boundaries; two rotations with a changed policy; a restore or a wipe, and then the opposite vote; a lost journal or vote store, and a rotation.
 5. Three of seven nodes were down, and all were killed 4 s after the last of three attempts. [A backlog of honest nullify votes](nullify-backlog-hides-offense.md) could delay such a proof until it expired; that was then fixed.
 6. In both cases the epoch in which the entry was due got one for another ballot offense of that node, and the ledger holds one per node, epoch and kind. The checker is stricter than the promise here, and was left so.
+7. Two expect a new policy to decide a ballot that awaited the operator, which is now held; one of them was adapted and passed. One cannot move the leader during a term, and an adapted form failed later in its set-up, so a rollback under a slow clock is not tested by it. One could not submit its backlog in time. On the chain of 530 large epochs, `value` exceeded 45 s.
 
 | Simulation seeds | Commit | Failures |
 | --- | --- | --- |
@@ -72,6 +75,7 @@ The load average was 50 to 140, and most runs had the lowest priority.
 | 13,000 from 11017000 | `3de3de94` | `WORK`: 11018581. `LOST_BALLOT`: 11025790. `LIVENESS`: 11027967. In the last two, a faulty leader reused a draw, and kept the lead for minutes. |
 | 7,000 from 11030000 | Shortly before and at `fbc3b9ad` | None |
 | 18,000 from 11037000 | `be6636fa` | `LOST_WINDOW`: 11044040 |
+| 8,000 from 11055000 | `6f258f72` | None |
 
 Each of these failed seeds passes on a later commit: the four named above, and the other six at `6f258f72`.
 
@@ -103,3 +107,9 @@ In about 3 minutes, the three heaviest pause for 20 s; 15% of the weight is kill
 | Missing: the node was absent before a deadline of 10 or 25 s | 11,453 |
 | Missing: a manual vote whose disk was lost afterwards | 139 |
 | Missing without a reason | 0 |
+
+### After the last changes
+
+| Check | Commit | Result |
+| --- | --- | --- |
+| `every_ballot`, 48 nodes on 16 hardware threads that a simulation and other tests shared | `7ab2d9b6` | **Failed**: the first key rotation got no receipt within 90 s, and 6,121 of 58,406 submissions had none when the recorder stopped. No other check was violated, and no ballot was lost. The load average was 250, a node got about 0.13 cores, and 245 declines named a lack of CPU time. That suggests overload, but does not prove it. |
