@@ -119,3 +119,18 @@ A generator needed 5 to 7 ms of CPU time per receipt, and both had high scheduli
 ## 1,000 nodes
 
 The question: does a ledger of 1,000 nodes start and decide at the peak at all, and what do the 400 further nodes cost? It has never run.
+
+One run of `6beb7201`, with seven nodes on each of 145 machines and no webhooks. The table of weights is that of 600 nodes with 400 light ones added, which hold 7% of the weight. Every proposal got its expected outcome, under one leader throughout.
+
+| Step | p50; p99 of the worst threshold, ms | Blocks/s | Records/s | Committed: half; 90%; last | Median core; resident MB |
+| --- | --- | --- | --- | --- | --- |
+| `cold` | 422; 553 | 12.1 | 1,460 | 221; 239; 19,193 | 0.47; 638 |
+| `unanimous` | 409; 506 | 12.0 | 1,503 | 211; 230; 16,632 | 0.43; 658 |
+| `independent` | 469; 722 | 11.4 | 10,287 | 238; 261; 14,397 | 0.54; 663 |
+
+The further nodes add about 30 ms, most of it in collecting the votes. Under unanimous votes 1,500 records a second missed their aggregate, against 90 on 600 nodes; we did not find out why. Three light nodes stayed 3 to 19 s behind.
+Two of them had lost little to other tenants, and spent a quarter of their core in the first-tier compiler for the first minute of load.
+
+## The final code on 600 nodes
+
+The question: what are the figures of this release, and does the ledger recover from an overload?
