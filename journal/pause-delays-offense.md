@@ -1,6 +1,6 @@
 # Late records after a pause delayed an offense entry
 
-**Found by** an independent model-run test of the brief's failures. Of 8 nodes at 3,000 proposals/s with webhook votes, 22% of the weight paused for 30 s.
+**Found by** an independent model-run test of the required failure cases. Of 8 nodes at 3,000 proposals/s with webhook votes, 22% of the weight paused for 30 s.
 A changed choice that followed got its entry after 16 s, in both runs, and after 0.1 s without the pause.
 
 **Cause.** The returning nodes record their answers as late records, and one thread compared all blocks with the history in chain order. It assumed that no
