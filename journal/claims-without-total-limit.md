@@ -12,7 +12,7 @@ The figures are the simulator's estimates. A node holds up to 13 epochs. Beyond 
 
 **Cause.** Every limit on recent claims was per signer and epoch, and the fault bound limits weight, not the number of nodes.
 
-**Fix.** Votes, ballots, late records and the loaded log each have [a total](../docs/internals/consensus.md#evidence). Beyond it, only a node that exceeds its share loses claims.
+**Fix.** Votes, ballots, late records and the loaded log each have [a total](../docs/internals/evidence.md). Beyond it, only a node that exceeds its share loses claims.
 Sets in its name are verified first, since a relay can forge them. Smaller limits per epoch were rejected on paper: one set of the largest size per signer is already 35 MB,
 and honest nodes leave the most unrecorded sets just as an epoch closes.
 
