@@ -39,6 +39,7 @@ They are in reading order.
 | [record-pool](record-pool.md) | A leader assesses, verifies and executes each record once. |
 | [late-records-cost-less](late-records-cost-less.md) | A node has a window of unrecorded records, so a late ledger gets fewer records. |
 | [record-pacing](record-pacing.md) | Nodes share the rate of deferred records by the square roots of their weights. |
+| [ballots-during-a-replay](ballots-during-a-replay.md) | A lagging node votes on the proposals that stay open. |
 | [rules-versions](rules-versions.md) | The snapshot holds the rules version, so earlier history stays valid. |
 | [one-ballot-path](one-ballot-path.md) | Under an earlier rules version, a node builds only the upgrade or empty blocks. |
 | [atomic-proposals](atomic-proposals.md) | One proposal can hold several changes, and a plain one keeps its encoding. |

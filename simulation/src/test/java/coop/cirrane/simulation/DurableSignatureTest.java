@@ -892,7 +892,7 @@ class DurableSignatureTest extends OffenseTest {
     assertEquals(
         List.of(),
         listOffenseKinds(),
-        "this known issue is fixed: use assertProved, and remove it from README.md");
+        "this known issue is fixed: use assertProved, and update docs/known-issues.md");
   }
 
   /** Returns a no that contradicts the counted yes of node 0 on a new proposal. */

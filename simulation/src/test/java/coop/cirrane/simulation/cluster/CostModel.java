@@ -2,7 +2,7 @@ package coop.cirrane.simulation.cluster;
 
 /**
  * Processor time in nanoseconds for one core per node, and disk latency.
- * docs/internals/simulation.md gives the source of each value of {@link #ONE_CORE}.
+ * journal/simulation-cost-model.md gives the source of each value of {@link #ONE_CORE}.
  *
  * @param ballotRecordNs the cost of applying one ballot record to one proposal
  * @param proposalNs the cost of decoding, executing and storing one proposal
