@@ -99,16 +99,15 @@ public final class WatchCommand implements Callable<Integer> {
           "--after requires --open or --deadline-warning, and excludes --from");
       if (after != null) {
         cursor = NotificationCursor.parse(after);
-      } else if (selection.isPresent()) {
-        cursor = session.call((client, timeout) -> client.createPendingReads().getCursor(timeout));
-      }
-      if (fromIndex != null) {
-        nextIndex = fromIndex;
+        nextIndex = cursor.entryIndex();
       } else {
+        // A node's cursor has no proof, so its entry index must not select the first outcome.
         nextIndex =
-            cursor != null
-                ? cursor.entryIndex()
-                : session.call(CirraneClient::getHead).ledgerSize();
+            fromIndex != null ? fromIndex : session.call(CirraneClient::getHead).ledgerSize();
+        if (selection.isPresent()) {
+          cursor =
+              session.call((client, timeout) -> client.createPendingReads().getCursor(timeout));
+        }
       }
       output.printProgress("Watching from ledger index " + nextIndex);
       int exitCode = followEntries(session, filter, selection);

@@ -2,6 +2,7 @@ package coop.cirrane.cli.member;
 
 import static coop.cirrane.node.api.ApiCluster.TIMEOUT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,6 +13,7 @@ import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.ClientContext;
 import coop.cirrane.client.EntryQuery;
 import coop.cirrane.core.api.DryRunResult;
+import coop.cirrane.core.api.NotificationCursor;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.json.Json;
@@ -486,6 +488,92 @@ class FaultyNodeTest {
     JsonNode result = listBallots.get().assertExitCode(3);
     assertEquals(List.of("1"), result.get("ballots").findValuesAsText("value"));
     runAsMember("withdraw", open.id()).assertExitCode(0);
+  }
+
+  private static JsonNode listAwaiting(Object urls, String keyPrefix) {
+    return runCommand(urls, "list", "--open", "--awaiting=member-2", "--key-prefix=" + keyPrefix)
+        .assertExitCode(0);
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"NONE", "PRUNED"})
+  void listsWhatAwaitsAMemberDespiteOneOrTwoFaultyNodes(Fault fault) {
+    String key = "awaiting-" + fault;
+    assertEquals(0, listAwaiting(faultyNode.getUrl(), "open-" + key).get("proposals").size());
+    SignedProposal open = openProposal(key);
+    faultyNode.setFault(fault);
+    for (String urls : List.of(joinUrls(), joinUrlsWithTwoFaultyNodes())) {
+      JsonNode rows = listAwaiting(urls, "open-" + key).get("proposals");
+      assertEquals(List.of(open.id().toHex()), rows.findValuesAsText("proposal_id"));
+      assertEquals(List.of("1"), rows.findValuesAsText("value"));
+    }
+    withdrawAtHonestNode(open);
+  }
+
+  @Test
+  void aFalseAwaitingListNamesOnlyItsReporter() {
+    SignedProposal open = openProposal("hidden");
+    faultyNode.editAnswers(
+        "/v1/members/member-2/awaiting",
+        list -> list.put("height", Long.MAX_VALUE).putArray("proposals"));
+    JsonNode result = listAwaiting(joinUrls(), "open-hidden");
+    assertFalse(result.get("proved").booleanValue());
+    assertEquals(
+        List.of(faultyNode.getUrl().toString()),
+        result.get("reported_by").valueStream().map(JsonNode::asText).toList());
+    withdrawAtHonestNode(open);
+  }
+
+  private static void withdrawAtHonestNode(SignedProposal open) {
+    runCommand(
+            cluster.getUrl(1), "withdraw", open.id(), "--member-key", cluster.getMemberKeyFile(0))
+        .assertExitCode(0);
+  }
+
+  @Test
+  void watchSkipsNoOutcomeAfterACursorBeyondTheEndOfTheLedger() {
+    AtomicInteger answerCount = new AtomicInteger();
+    faultyNode.editAnswers(
+        "/v1/notifications",
+        page -> {
+          int answerIndex = answerCount.getAndIncrement();
+          if (answerIndex == 0) {
+            NotificationCursor cursor = NotificationCursor.parse(page.get("next_cursor").asText());
+            page.put("next_cursor", cursor.withEntryIndex(cursor.entryIndex() + 1).toString());
+          } else if (answerIndex == 1) {
+            passProposal(cluster.createProposal("watched/1", "1"));
+            passProposal(cluster.createProposal("watched/2", "1"));
+          }
+        });
+    JsonNode rows =
+        runCommand(faultyNode.getUrl(), "watch", "--open", "--key-prefix=watched/", "--count=3")
+            .assertExitCode(0);
+    assertEquals(List.of("opened", "opened", "outcome"), rows.findValuesAsText("event"));
+    assertEquals(List.of("watched/1", "watched/2", "watched/1"), rows.findValuesAsText("key"));
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"NONE", "PRUNED"})
+  void watchesAnOpeningAndItsOutcomeDespiteOneOrTwoFaultyNodes(Fault fault) {
+    String start =
+        Json.parse(cluster.get(1, "/v1/notifications").body(), JsonNode.class)
+            .get("next_cursor")
+            .asText();
+    String key = "event-" + fault;
+    passProposal(cluster.createProposal(key, "1"));
+    faultyNode.setFault(fault);
+    for (String urls : List.of(joinUrls(), joinUrlsWithTwoFaultyNodes())) {
+      JsonNode rows =
+          runCommand(
+                  urls, "watch", "--open", "--key-prefix=" + key, "--after=" + start, "--count=2")
+              .assertExitCode(0);
+      assertEquals(List.of("opened", "outcome"), rows.findValuesAsText("event"));
+      assertEquals(List.of("1", "1"), rows.findValuesAsText("value"));
+    }
   }
 
   @Test
