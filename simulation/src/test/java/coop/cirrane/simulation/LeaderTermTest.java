@@ -271,6 +271,48 @@ class LeaderTermTest extends ClusterTest {
   }
 
   @Test
+  void theSuccessorKeepsTheProposalsOfABlockThatIsAbandoned() {
+    startCluster();
+    SimulatedNode leader = cluster.getLeader();
+    SimulatedNode successor = getSuccessor();
+    SimulatedNode node =
+        getFollowers().stream().filter(other -> !other.equals(successor)).findFirst().orElseThrow();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, receiver, message) ->
+                !(message instanceof Message.BlockProposal)
+                    || (sender.equals(leader) && receiver.equals(successor)));
+    List<SignedProposal> proposals =
+        Stream.generate(() -> client.createProposal(ProposalType.DISPATCH_RULE, "k", "1", LIFETIME))
+            .limit(40)
+            .toList();
+    node.execute(replica -> proposals.forEach(replica::submitProposal));
+    cluster.advanceTime(Duration.ofMillis(80));
+    long height = getCommittedHeight();
+    long crashMs = cluster.getWallTimeMs();
+
+    leader.crash();
+    cluster.getNetwork().heal();
+    for (SimulatedNode follower : getFollowers()) {
+      follower.setSignerDelayMs(60); // The proposals reach the successor before the nullification.
+      follower.execute(replica -> replica.onPeerDisconnected(leader.getId()));
+    }
+
+    cluster.runUntil("a commit", TIMEOUT, () -> getCommittedHeight() > height);
+    Block first = cluster.getInvariants().getBlocks().get((int) height);
+    assertEquals(successor.getIndex(), first.header().leaderIndex());
+    assertEquals(Set.copyOf(proposals), Set.copyOf(first.listProposals()));
+    assertTrue(
+        cluster.getBuildTimeMs(first) - crashMs < 200,
+        "built after " + (cluster.getBuildTimeMs(first) - crashMs) + " ms");
+  }
+
+  private SimulatedNode getSuccessor() {
+    return cluster.getNodes().stream().filter(this::isNextLeader).findFirst().orElseThrow();
+  }
+
+  @Test
   void theLeaderOfABoundaryBlockLeadsTheNextEpoch() {
     startCluster();
     SimulatedNode leader = cluster.getLeader();

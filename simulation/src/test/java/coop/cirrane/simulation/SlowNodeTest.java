@@ -200,6 +200,27 @@ class SlowNodeTest extends ClusterTest {
   }
 
   @Test
+  void noWindowIsSkippedWhileAllLeadersDecline() {
+    start(createOptions(1, 4));
+    cluster.getNodes().forEach(node -> node.setSignerDelayMs(150));
+    measureMaxLatencyMs(cluster.getNode(1), Duration.ofSeconds(8));
+    long height = getCommittedHeight();
+    measureMaxLatencyMs(cluster.getNode(1), Duration.ofSeconds(12));
+
+    assertTrue(
+        cluster.getNodes().stream().allMatch(node -> node.getStatus().declineReason().isPresent()));
+    List<Long> windows =
+        cluster.getInvariants().getBlocks().stream()
+            .skip(height)
+            .map(block -> Views.getWindow(block.view()))
+            .distinct()
+            .toList();
+    assertTrue(windows.size() >= 4, "windows with blocks: " + windows);
+    assertEquals(
+        LongStream.rangeClosed(windows.getFirst(), windows.getLast()).boxed().toList(), windows);
+  }
+
+  @Test
   void aClusterOfSlowNodesKeepsCommittingAndRecoversWithThem() {
     start(createOptions(1, 4));
     cluster.getNodes().forEach(node -> node.setMaxStallMs(600));

@@ -121,7 +121,8 @@ public final class Proposer {
         && context.isLeader(window + 1)
         && !isSigning) {
       LedgerState tip = tree.getTipState();
-      if (tip.epoch().number() == context.getEpochNumber()) {
+      // The pools drop what the parent holds, so that must not be a block that will be abandoned.
+      if (tip.epoch().number() == context.getEpochNumber() && !voter.hasNullified(tip.view())) {
         prepareBlock(tip, Views.getFirstView(window + 1), context.getNowMs());
         scheduleWakeUp(Math.ceilDiv(pacer.getBlockIntervalMs(), 4));
       }

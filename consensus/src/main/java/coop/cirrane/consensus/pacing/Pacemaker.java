@@ -66,6 +66,9 @@ public final class Pacemaker {
   private long windowToEnd = -1;
   private long lastCountedWindow = -1;
 
+  /** Whether every leader since a mandatory window has declined, including that window's. */
+  private boolean areAllLeadersDeclining;
+
   public Pacemaker(
       EpochContext context,
       CertificateStore certificates,
@@ -389,6 +392,8 @@ public final class Pacemaker {
 
   private void startWindow(long number) {
     history.addWindows(window.number < 0 ? 1 : number - window.number, context.getNowMs());
+    areAllLeadersDeclining =
+        (window.isMandatory || areAllLeadersDeclining) && presence.isDeclined(window.number);
     window =
         new Window(
             number,
@@ -396,9 +401,11 @@ public final class Pacemaker {
             number == window.number + 1 ? nextVotes : new NullifyVotes(context, number));
     nextVotes = new NullifyVotes(context, number + 1);
     presence.onWindowStarted(number);
+    // While all leaders decline, skipping finds no better one. See journal/slow-nodes.md.
     window.isMandatory =
-        number - Math.ceilDiv(notarizedView + 1, Views.WINDOW_LENGTH)
-            >= Tuning.MAX_SKIPPED_WINDOW_COUNT;
+        (areAllLeadersDeclining && !context.isContinued(number))
+            || number - Math.ceilDiv(notarizedView + 1, Views.WINDOW_LENGTH)
+                >= Tuning.MAX_SKIPPED_WINDOW_COUNT;
     if (window.isMandatory || isLeaderGuessed()) {
       presence.restartTimers();
     }
