@@ -42,8 +42,10 @@ weight keeps faulty nodes from making an honest node unready.
   shown none of this, because its leader has no cold code.
 - **All nodes can be slow.** After four windows without a block, followers ignore `Decline` and silence from before the window.
 - **Four skips before every term.** With all four signers 250 ms slow, the skips took 2 s for 1.5 s of blocks, and 14,401 decisions did not finish in 30 s
-  (`AtomicBacklogTest`). Windows now stay mandatory until a leader has not declined, and the same run takes 15 s. Longer waits before an objection were drafted first, and
+  (`AtomicBacklogTest`). Windows now stay mandatory until a leader has not declined, and the same run takes 17 s. Longer waits before an objection were drafted first, and
   dropped unmeasured, since they leave the skips. A rule by the declining weight fails on large clusters, where only the next leaders send `Decline`.
+- **A slow leader was timed out for ignoring an escalated input.** Its first block needs up to 500 ms with that signer, against a timeout of 400 ms. Without the skips the
+  test first passed by chance, and then failed again: two windows in a row were lost, and a proposal expired. A leader that has declined and must lead now has the term's time.
 - **A decline lost proposals.** The successor prepared its block on the predecessor's last one, dropped the proposals that this held, and then lacked them when that block was
   abandoned: one took 684 ms instead of about 100. It now prepares nothing on a block that it has nullified.
 

@@ -448,13 +448,15 @@ public final class Pacemaker {
     if (window.isVoid) {
       return Optional.of(new DueNullify(view, HANDOVER_REASON));
     }
-    if (!window.isMandatory
-        && presence.isDeclined(window.number)
-        && isLeaderKnown()
-        && !isLeaderGuessed()) {
+    boolean isDeclined = presence.isDeclined(window.number);
+    if (!window.isMandatory && isDeclined && isLeaderKnown() && !isLeaderGuessed()) {
       return Optional.of(new DueNullify(view, "its leader declined or disconnected"));
     }
-    boolean isSilent = pace.isLeaderStalled() || isInputIgnored || isSilent();
+    // A leader that must lead although it is slow may need its term's time for the first block.
+    boolean isSilent =
+        pace.isLeaderStalled()
+            || (isInputIgnored && !(window.isMandatory && isDeclined))
+            || isSilent();
     if (isSilent || clock.getWorkMs() >= getWindowLimitMs()) {
       window.hasTimedOut = true;
       return Optional.of(
