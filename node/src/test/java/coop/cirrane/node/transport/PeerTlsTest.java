@@ -1,18 +1,22 @@
 package coop.cirrane.node.transport;
 
-import coop.cirrane.core.codec.Digest;
 import coop.cirrane.node.TestSupport;
-import coop.cirrane.node.config.TlsKey;
-import coop.cirrane.node.runtime.ReplicaThread;
+import coop.cirrane.node.transport.TransportFixture.Endpoint;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import org.junit.jupiter.api.Test;
 
 class PeerTlsTest {
+  /**
+   * The transport is closed while it has a connection. Only through a connection does the peer
+   * table refer to the TLS contexts, which prevents their finalization.
+   */
   private static WeakReference<PeerTransport> createClosedTransport() throws IOException {
-    try (var thread = new ReplicaThread(_ -> {});
-        var transport = new PeerTransport(thread, Digest.ZERO, "a", TlsKey.generate(), _ -> {})) {
-      return new WeakReference<>(transport);
+    try (TransportFixture fixture = new TransportFixture(4)) {
+      fixture.start(0);
+      Endpoint endpoint = fixture.start(1);
+      endpoint.waitForPeers(1);
+      return new WeakReference<>(endpoint.transport);
     }
   }
 
