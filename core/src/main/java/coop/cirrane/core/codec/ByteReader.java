@@ -69,6 +69,23 @@ public final class ByteReader {
     return (int) checksum.getValue();
   }
 
+  /** Returns a hash code of the next {@code maxByteCount} bytes at most, and consumes none. */
+  public int hashNext(int maxByteCount) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(buffer, offset, Math.min(maxByteCount, getRemainingCount()));
+    return (int) checksum.getValue();
+  }
+
+  /** Consumes {@code expected} if the next bytes equal it, and returns whether they do. */
+  public boolean skipIfEqual(byte[] expected) {
+    int endOffset = offset + Math.min(expected.length, getRemainingCount());
+    boolean isEqual = Arrays.equals(buffer, offset, endOffset, expected, 0, expected.length);
+    if (isEqual) {
+      offset = endOffset;
+    }
+    return isEqual;
+  }
+
   public int readByte() {
     return Byte.toUnsignedInt(buffer[consumeBytes(1)]);
   }

@@ -86,6 +86,14 @@ public final class RangeChoices implements Encodable {
     return new RangeChoices(firstWordIndex, wordOffsets, words, reader.copySince(startOffset));
   }
 
+  /**
+   * Returns whether {@link #read} would return an equal value, and if so consumes its bytes. No
+   * encoding is the prefix of another, so a comparison suffices.
+   */
+  public boolean skipIfNext(ByteReader reader) {
+    return reader.skipIfEqual(encoding);
+  }
+
   /** Selects the words of {@link #scanWords}. */
   public interface WordFilter {
     boolean needsWord(long wordIndex);

@@ -21,6 +21,7 @@ import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.range.VoterAttestation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /**
@@ -31,16 +32,19 @@ public final class BundleReader {
   /** Each is a {@link SharedHeader}, a {@link SharedRecord} or a {@link Snapshot}. */
   private final List<Object> table = new ArrayList<>();
 
+  private final Function<ByteReader, RangeChoices> readChoices;
   private final UnaryOperator<SharedRecord> internRecord;
   private long tableSize;
   private int receiptCount;
 
   /** Shares nothing with other readers; see {@link ReceiptVerifier#createBundleReader}. */
   public BundleReader() {
-    this(UnaryOperator.identity());
+    this(RangeChoices::read, UnaryOperator.identity());
   }
 
-  BundleReader(UnaryOperator<SharedRecord> internRecord) {
+  BundleReader(
+      Function<ByteReader, RangeChoices> readChoices, UnaryOperator<SharedRecord> internRecord) {
+    this.readChoices = readChoices;
     this.internRecord = internRecord;
   }
 
@@ -108,7 +112,7 @@ public final class BundleReader {
     return new SharedRecord(
         new EpochRecord(
             epoch,
-            new RangeRecord(anchor, RangeChoices.read(reader), VoterAttestation.read(reader))));
+            new RangeRecord(anchor, readChoices.apply(reader), VoterAttestation.read(reader))));
   }
 
   private static int getSize(Object value) {

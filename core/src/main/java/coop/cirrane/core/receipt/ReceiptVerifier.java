@@ -78,7 +78,8 @@ public final class ReceiptVerifier {
 
   /** Returns a reader for one connection. It shares equal records with this verifier's others. */
   public BundleReader createBundleReader() {
-    return new BundleReader(record -> interner.get().intern(record));
+    return new BundleReader(
+        reader -> interner.get().readChoices(reader), record -> interner.get().intern(record));
   }
 
   /** Returns the highest verified epoch. A proof may omit the transitions that lead to it. */

@@ -15,6 +15,7 @@ import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.block.EncodedBody;
 import coop.cirrane.core.block.PartsBody;
+import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.codec.Digest;
@@ -275,6 +276,28 @@ class RangeBundleTest {
     assertSame(
         bundle.newRecords.getFirst(),
         verifier.createBundleReader().readBundle(encoding).newRecords.getFirst());
+  }
+
+  /** Returns 200 yes choices, one per word, of which the last is replaced. */
+  private static RangeChoices createLongChoices(Choice lastChoice) {
+    Map<Long, Choice> choices = new HashMap<>();
+    IntStream.range(0, 200).forEach(index -> choices.put(32L * index, Choice.YES));
+    choices.put(32L * 199, lastChoice);
+    return RangeChoices.of(choices);
+  }
+
+  @Test
+  void decodesChoicesOnlyIfTheirBytesDifferFromKnownOnes() {
+    var interner = new RecordInterner();
+    byte[] encoding = createLongChoices(Choice.YES).encode();
+    RangeChoices known = ByteReader.decode(encoding, interner::readChoices);
+    assertSame(known, ByteReader.decode(encoding.clone(), interner::readChoices));
+
+    byte[] truncated = Arrays.copyOf(encoding, encoding.length - 1);
+    assertThrows(
+        DecodingException.class, () -> ByteReader.decode(truncated, interner::readChoices));
+    RangeChoices other = createLongChoices(Choice.NO);
+    assertEquals(other, ByteReader.decode(other.encode(), interner::readChoices));
   }
 
   @Test

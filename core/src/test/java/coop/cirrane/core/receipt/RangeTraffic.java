@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 
 /** Adds blocks of seeded proposals, records and decisions to a chain, in a pattern of `bench`. */
 final class RangeTraffic {
@@ -31,12 +32,24 @@ final class RangeTraffic {
   private final Pattern pattern;
   private final Random random;
   private final int batchSize;
+  private final IntUnaryOperator getBlocksPerRecord;
   private final List<Long> openNumbers = new ArrayList<>();
 
   /** By height of the recording block and by voter number. */
   private final Map<Long, SortedMap<Integer, SortedMap<Long, Choice>>> answers = new HashMap<>();
 
   RangeTraffic(RangeChain chain, Pattern pattern, int batchSize, long seed) {
+    this(chain, pattern, batchSize, seed, _ -> 1);
+  }
+
+  /** {@code getBlocksPerRecord} maps a node's weight to the interval between its records. */
+  RangeTraffic(
+      RangeChain chain,
+      Pattern pattern,
+      int batchSize,
+      long seed,
+      IntUnaryOperator getBlocksPerRecord) {
+    this.getBlocksPerRecord = getBlocksPerRecord;
     this.chain = chain;
     this.pattern = pattern;
     this.batchSize = batchSize;
@@ -87,10 +100,11 @@ final class RangeTraffic {
               ? responseMs[index] + (isLate ? random.nextInt(1_000, 5_000) : 0)
               : 0;
       if (pattern != Pattern.DELAYED || index % 20 != 19) {
+        long height = chain.height() + 2 + (long) delayMs / RangeChain.BLOCK_INTERVAL_MS;
+        height +=
+            Math.floorMod(index - height, getBlocksPerRecord.applyAsInt(snapshot.getWeight(index)));
         answers
-            .computeIfAbsent(
-                chain.height() + 2 + (long) delayMs / RangeChain.BLOCK_INTERVAL_MS,
-                _ -> new TreeMap<>())
+            .computeIfAbsent(height, _ -> new TreeMap<>())
             .computeIfAbsent(snapshot.getVoterNumber(index), _ -> new TreeMap<>())
             .put(number, random.nextInt(100) < noPercent ? Choice.NO : Choice.YES);
       }
