@@ -18,6 +18,9 @@ final class PendingProposal {
   /** One of the calls that wait. {@code deadlineNs} is a time of the {@link RunningClock}. */
   record Caller(CompletableFuture<VerifiedReceipt> result, long deadlineNs) {}
 
+  /** A holder whose connection closed at {@code timeNs}, perhaps after it had sent the receipt. */
+  record ClosedHolder(StreamConnection connection, long timeNs) {}
+
   final Digest id;
   final long creationTimeNs;
   final List<Caller> callers = new ArrayList<>(1);
@@ -43,6 +46,8 @@ final class PendingProposal {
 
   /** A node that watches the proposal, or that was asked for its receipt but is no holder. */
   @Nullable StreamConnection standby;
+
+  @Nullable ClosedHolder closedHolder;
 
   boolean isRemoved;
 

@@ -213,7 +213,7 @@ final class ReceiptTracker implements StreamPool.Listener {
       fail(pending, refusal);
       return;
     }
-    if (nowNs - pending.retryTimeNs < 0) {
+    if (nowNs - pending.retryTimeNs < 0 || awaitsClosedHolder(pending)) {
       return;
     }
     ResendBudget.Cause cause = findResendCause(pending, nowNs);
@@ -226,8 +226,7 @@ final class ReceiptTracker implements StreamPool.Listener {
       return;
     }
     boolean isHedge = cause == ResendBudget.Cause.HEDGE;
-    if ((isHedge && nowNs - pending.sendTimeNs < computeHedgeDelayNs(pending))
-        || (cause != null && !budget.hasToken(cause))) {
+    if ((isHedge && !isOverdue(pending, nowNs)) || (cause != null && !budget.hasToken(cause))) {
       return;
     }
     StreamConnection connection =
@@ -307,6 +306,23 @@ final class ReceiptTracker implements StreamPool.Listener {
                 connection -> connection.hasFailed() || pending.refusers.containsKey(connection));
   }
 
+  /** Returns whether a bundle of a closed stream is unverified, and so can hold the receipt. */
+  private boolean awaitsClosedHolder(PendingProposal pending) {
+    PendingProposal.ClosedHolder closed = pending.closedHolder;
+    return closed != null && pool.hasUnverifiedBundleBefore(closed.connection(), closed.timeNs());
+  }
+
+  /**
+   * Returns whether no holder sent the receipt in time. A client that is behind with its
+   * verification does not know that yet, and a second receipt would put it further behind.
+   */
+  private boolean isOverdue(PendingProposal pending, long nowNs) {
+    long dueNs = pending.sendTimeNs + computeHedgeDelayNs(pending);
+    return nowNs - dueNs >= 0
+        && pending.holders.stream()
+            .noneMatch(holder -> pool.hasUnverifiedBundleBefore(holder, dueNs));
+  }
+
   /**
    * A node that gets an open proposal reads all its blocks for the receipt. So a third one gets it
    * late if the two holders deliver other receipts, since its ballots are then most likely missing.
@@ -375,7 +391,12 @@ final class ReceiptTracker implements StreamPool.Listener {
 
   @Override
   public void onClosed(StreamConnection connection) {
-    pendingById.values().forEach(pending -> pending.holders.remove(connection));
+    var closed = new PendingProposal.ClosedHolder(connection, System.nanoTime());
+    for (PendingProposal pending : pendingById.values()) {
+      if (pending.holders.remove(connection)) {
+        pending.closedHolder = closed;
+      }
+    }
   }
 
   @Override

@@ -11,9 +11,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +35,12 @@ final class StreamPool implements StreamConnection.Listener {
   private static final long CAUGHT_UP_LAG_NS = 150_000_000L;
 
   private record LedgerSample(long timeNs, long verifiedSize) {}
+
+  /** The bundles of one node that await their verification, in the order of their arrival. */
+  private static final class UnverifiedBundles {
+    final SequencedMap<Object, Long> arrivalTimesNs = new LinkedHashMap<>();
+    int byteCount;
+  }
 
   /** Receives the events of all streams on the event loop. */
   interface Listener {
@@ -55,7 +63,7 @@ final class StreamPool implements StreamConnection.Listener {
   private final List<StreamConnection> connections;
   private final Set<StreamConnection> connectionsToFlush = new LinkedHashSet<>();
   private final Set<StreamConnection> usedConnections = new LinkedHashSet<>();
-  private final Map<StreamConnection, Integer> unverifiedByteCounts = new HashMap<>();
+  private final Map<StreamConnection, UnverifiedBundles> unverifiedByConnection = new HashMap<>();
   private final Map<URI, StreamTransitions> transitionsByNode = new HashMap<>();
   private final List<CompletableFuture<Boolean>> connectResults = new ArrayList<>();
   private long lastFlushNs = System.nanoTime();
@@ -112,7 +120,27 @@ final class StreamPool implements StreamConnection.Listener {
   }
 
   boolean isVerifying(StreamConnection connection) {
-    return unverifiedByteCounts.getOrDefault(connection, 0) > 0;
+    return !getUnverified(connection).arrivalTimesNs.isEmpty();
+  }
+
+  /**
+   * Returns whether a bundle that arrived before {@code timeNs} still waits for this client. One
+   * that waits for the node's transitions does not count, since a faulty node can withhold them.
+   */
+  boolean hasUnverifiedBundleBefore(StreamConnection connection, long timeNs) {
+    Map.Entry<Object, Long> oldest = getUnverified(connection).arrivalTimesNs.firstEntry();
+    return oldest != null
+        && oldest.getValue() - timeNs < 0
+        && !getTransitions(connection).isFetching();
+  }
+
+  private UnverifiedBundles getUnverified(StreamConnection connection) {
+    return unverifiedByConnection.computeIfAbsent(connection, _ -> new UnverifiedBundles());
+  }
+
+  private StreamTransitions getTransitions(StreamConnection connection) {
+    return transitionsByNode.computeIfAbsent(
+        connection.getNode(), node -> new StreamTransitions(context, eventLoop, node));
   }
 
   void sampleLedgerSize(long nowNs) {
@@ -212,20 +240,21 @@ final class StreamPool implements StreamConnection.Listener {
 
   private void startVerification(StreamConnection connection, byte[] bundleBytes) {
     int byteCount = bundleBytes.length;
-    if (unverifiedByteCounts.getOrDefault(connection, 0) > ApiLimits.MAX_RESPONSE_BYTES) {
+    UnverifiedBundles unverified = getUnverified(connection);
+    if (unverified.byteCount > ApiLimits.MAX_RESPONSE_BYTES) {
       connection.close("its receipts arrive faster than they are verified");
       return;
     }
-    unverifiedByteCounts.merge(connection, byteCount, Integer::sum);
-    StreamTransitions transitions =
-        transitionsByNode.computeIfAbsent(
-            connection.getNode(), node -> new StreamTransitions(context, eventLoop, node));
+    Object bundleKey = new Object();
+    unverified.arrivalTimesNs.put(bundleKey, System.nanoTime());
+    unverified.byteCount += byteCount;
     connection
         .getBundleVerifier()
-        .verifyBundle(bundleBytes, transitions)
+        .verifyBundle(bundleBytes, getTransitions(connection))
         .whenCompleteAsync(
             (receipts, failure) -> {
-              unverifiedByteCounts.merge(connection, -byteCount, Integer::sum);
+              unverified.arrivalTimesNs.remove(bundleKey);
+              unverified.byteCount -= byteCount;
               if (failure == null) {
                 context.recordVerifiedHead(receipts.getFirst().head());
                 receipts.forEach(receipt -> listener.onReceipt(connection, receipt));

@@ -44,6 +44,10 @@ final class StreamTransitions {
     return fetch;
   }
 
+  boolean isFetching() {
+    return !fetchesByRange.isEmpty();
+  }
+
   private CompletableFuture<byte[]> fetchBody(String target) {
     return requests
         .execute(
