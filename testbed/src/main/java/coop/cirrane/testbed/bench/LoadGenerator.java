@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import coop.cirrane.cli.weights.WeightTable;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.consensus.collect.WeightedSampler;
+import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.epoch.Genesis;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -32,7 +34,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -52,6 +56,9 @@ final class LoadGenerator {
   private static final long OUTAGE_MARGIN_MS = 1_000;
   private static final int MAX_DRAW_COUNT = 64;
 
+  private static final int MAX_REPORTED_ERROR_KIND_COUNT = 16;
+  private static final Pattern WORD_WITH_DIGIT = Pattern.compile("\\w*\\d\\w*");
+
   /** How long after its timeout a request that the client has not completed counts as failed. */
   private static final Duration COMPLETION_MARGIN = Duration.ofSeconds(5);
 
@@ -63,6 +70,8 @@ final class LoadGenerator {
   private final List<Submitter> submitters;
   private final Outages avoidedOutages;
   private final Duration timeout;
+  private final Consumer<String> progress;
+  private final Set<String> reportedErrorKinds = ConcurrentHashMap.newKeySet();
   private final Workload workload;
   private final WeightedSampler submitterSampler;
   private final SplittableRandom shardRandom;
@@ -85,7 +94,9 @@ final class LoadGenerator {
       Genesis genesis,
       List<Submitter> submitters,
       Outages avoidedOutages,
-      Duration timeout) {
+      Duration timeout,
+      Consumer<String> progress) {
+    this.progress = progress;
     this.avoidedOutages = avoidedOutages;
     this.settings = settings;
     this.clock = clock;
@@ -253,8 +264,23 @@ final class LoadGenerator {
       // The client reports a timeout as UNAVAILABLE.
       int result = code == ErrorCode.UNAVAILABLE ? Samples.FAILED : Samples.REFUSED;
       recordFailure(samples, index, result, Json.toName(code));
+      reportFirstOfKind(samples, index, refusal.getError());
     } else {
       recordFailure(samples, index, Samples.FAILED, cause.getClass().getSimpleName());
+    }
+  }
+
+  /** One code has several causes. Messages that differ only in numbers and IDs are of one kind. */
+  private void reportFirstOfKind(Samples samples, int index, ApiError error) {
+    String description = Json.toName(error.code()) + ": " + error.message();
+    if (reportedErrorKinds.size() < MAX_REPORTED_ERROR_KIND_COUNT
+        && reportedErrorKinds.add(WORD_WITH_DIGIT.matcher(description).replaceAll(""))) {
+      progress.accept(
+          "The request of %d ms failed after %d ms with %s"
+              .formatted(
+                  samples.scheduledUs()[index] / 1000,
+                  samples.latenciesUs()[index] / 1000,
+                  description));
     }
   }
 

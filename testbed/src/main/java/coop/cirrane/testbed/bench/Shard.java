@@ -211,7 +211,7 @@ public final class Shard implements AutoCloseable {
     RunClock clock = new RunClock(settings.startTimeMs());
     LoadGenerator generator =
         new LoadGenerator(
-            settings, clock, name, genesis, activeSubmitters, avoidedOutages, timeout);
+            settings, clock, name, genesis, activeSubmitters, avoidedOutages, timeout, progress);
     try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
         NodeMonitor monitor =
             new NodeMonitor(settings, clock, prober, probedNodes, probeInterval)) {

@@ -133,7 +133,8 @@ record RunResults(
       problems.add(name + ": " + wrongCount + " wrong outcomes");
     }
     if (failedCount > 0 && !mayOverload) {
-      problems.add(name + ": " + failedCount + " proposals have no receipt");
+      problems.add(
+          name + ": " + failedCount + " proposals have no receipt: " + describeErrors(result));
     }
     if (result.path("latency_origin").asText().equals("submission")) {
       problems.add(name + ": an answer log is missing, so latency counts from the submission");
@@ -146,6 +147,15 @@ record RunResults(
         && listFaults(step.name()).size() < Math.max(1, timetable.listAffectedNodes(step).size())) {
       problems.add(name + ": the hosts' events do not show the whole fault");
     }
+  }
+
+  /** Returns each error code of a bench result with its count, or an empty string. */
+  static String describeErrors(ObjectNode result) {
+    return result
+        .path("error_counts")
+        .propertyStream()
+        .map(error -> error.getValue().asLong() + " " + error.getKey())
+        .collect(Collectors.joining(", "));
   }
 
   LongStream streamMeasurements(String stepName, RunLog.Kind kind) {

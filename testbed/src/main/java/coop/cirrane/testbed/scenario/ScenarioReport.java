@@ -226,7 +226,7 @@ final class ScenarioReport {
     }
   }
 
-  private static void describeStep(ObjectNode row, ObjectNode result) {
+  static void describeStep(ObjectNode row, ObjectNode result) {
     ImmutableMap.<String, String>builder()
         .put("offered", "/offered_count")
         .put("failed", "/failed_count")
@@ -257,5 +257,6 @@ final class ScenarioReport {
                     .valueStream()
                     .map(generator -> generator.path("scheduling_delay_p99_ms")))
             .orElse(0));
+    row.put("errors", RunResults.describeErrors(result));
   }
 }

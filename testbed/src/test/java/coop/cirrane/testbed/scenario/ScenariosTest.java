@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.testbed.votes.VotePattern;
 import java.io.IOException;
@@ -68,6 +69,15 @@ class ScenariosTest {
             .filter(
                 name -> new Step(name, VotePattern.DELAYED, 1, Step.Fault.NONE, 0, 1).mayOverload())
             .toList());
+  }
+
+  @Test
+  void aStepNamesEachErrorCodeWithItsCount() {
+    ObjectNode result = Json.MAPPER.createObjectNode();
+    result.putObject("error_counts").put("deadline_passed", 9).put("overloaded", 100);
+    ObjectNode row = Json.MAPPER.createObjectNode();
+    ScenarioReport.describeStep(row, result);
+    assertEquals("9 deadline_passed, 100 overloaded", row.path("errors").asText());
   }
 
   @Test
