@@ -57,6 +57,9 @@ final class PendingProposal {
   /** Whether the last refusal was an overload of a cluster that delivered receipts. */
   boolean isExcessLoad;
 
+  /** Whether it had waited for a quarter of its lifetime when its retry was last due. */
+  boolean isUrgent;
+
   int retryCount;
   long retryTimeNs;
   int hedgeCount;
@@ -89,6 +92,11 @@ final class PendingProposal {
     return holders.size() > 1
         && holders.stream().allMatch(StreamConnection::isHealthy)
         && holders.stream().anyMatch(holder -> holder.hasReceiptAfter(creationTimeNs));
+  }
+
+  /** Returns {@link Long#MAX_VALUE} if the deadline is unknown, or had passed at the submission. */
+  long getLifetimeNs() {
+    return lifetimeMs > 0 ? TimeUnit.MILLISECONDS.toNanos(lifetimeMs) : Long.MAX_VALUE;
   }
 
   /**

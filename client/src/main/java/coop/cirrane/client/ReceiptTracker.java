@@ -39,16 +39,23 @@ final class ReceiptTracker implements StreamPool.Listener {
   private static final long MAX_HEDGE_DELAY_NS = 60_000_000_000L;
   private static final int MAX_HEDGED_HOLDER_COUNT = 2;
 
+  /** The backoff leaves a proposal about eight retries before it fails at half of its lifetime. */
+  private static final int RETRY_DELAYS_PER_LIFETIME = 16;
+
   /**
-   * Short lifetimes first, and then the newest, so that the backlog of an overload delays no later
-   * proposal. Those that a quota keeps refusing take only what is left.
+   * Those that are about to fail go first, oldest first. Among the others the newest do, so that
+   * the backlog of an overload delays no later proposal. Short lifetimes precede long ones, and
+   * those that a quota keeps refusing take only what is left.
    */
   static final Comparator<PendingProposal> RETRY_ORDER =
       Comparator.<PendingProposal, Boolean>comparing(
-              pending -> pending.retryCount > RETRIES_PER_NODE)
+              pending -> pending.retryCount > (pending.isUrgent ? 3 : 1) * RETRIES_PER_NODE)
+          .thenComparing(pending -> !pending.isUrgent)
           .thenComparingLong(pending -> Long.highestOneBit(pending.lifetimeMs))
           .thenComparing(
-              (first, second) -> Long.signum(second.creationTimeNs - first.creationTimeNs));
+              (first, second) ->
+                  (first.isUrgent ? -1 : 1)
+                      * Long.signum(second.creationTimeNs - first.creationTimeNs));
 
   private final RunningClock clock;
   private final StreamPool pool;
@@ -170,6 +177,7 @@ final class ReceiptTracker implements StreamPool.Listener {
       } else if (pending.retryCount == 0) {
         route(pending, nowNs);
       } else if (nowNs - pending.retryTimeNs >= 0) {
+        pending.isUrgent = nowNs - pending.creationTimeNs > pending.getLifetimeNs() / 4;
         refused.add(pending);
       }
     }
@@ -440,10 +448,7 @@ final class ReceiptTracker implements StreamPool.Listener {
     }
     boolean isOverloaded = error.code() == ErrorCode.OVERLOADED;
     if (isOverloaded || pending.retryCount > 0) {
-      pending.retryTimeNs =
-          nowNs
-              + Backoff.computeDelayNs(
-                  INITIAL_RETRY_DELAY_NS, MAX_RETRY_DELAY_NS, pending.retryCount);
+      pending.retryTimeNs = nowNs + computeRetryDelayNs(pending);
     }
     if (isOverloaded) {
       budget.recordOverload();
@@ -453,6 +458,15 @@ final class ReceiptTracker implements StreamPool.Listener {
     if (!isOverloaded || pending.retryCount % RETRIES_PER_NODE == 0) {
       pending.firstNodeIndex = connections.indexOf(connection) + 1;
     }
+  }
+
+  static long computeRetryDelayNs(PendingProposal pending) {
+    long maxDelayNs =
+        Math.clamp(
+            pending.getLifetimeNs() / RETRY_DELAYS_PER_LIFETIME,
+            INITIAL_RETRY_DELAY_NS,
+            MAX_RETRY_DELAY_NS);
+    return Backoff.computeDelayNs(INITIAL_RETRY_DELAY_NS, maxDelayNs, pending.retryCount);
   }
 
   @Override

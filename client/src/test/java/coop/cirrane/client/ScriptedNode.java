@@ -116,6 +116,10 @@ final class ScriptedNode implements AutoCloseable {
   }
 
   static SignedProposal createProposal(Genesis genesis, long nonce) {
+    return createProposal(genesis, nonce, 600_000);
+  }
+
+  static SignedProposal createProposal(Genesis genesis, long nonce, long lifetimeMs) {
     Ed25519PrivateKey key = Ed25519PrivateKey.fromSeed(new byte[Ed25519PrivateKey.SEED_LENGTH]);
     return SignedProposal.sign(
         genesis.ledgerId(),
@@ -125,7 +129,7 @@ final class ScriptedNode implements AutoCloseable {
             "type",
             "key",
             "1",
-            System.currentTimeMillis() + 600_000,
+            System.currentTimeMillis() + lifetimeMs,
             Proposal.ANY_VERSION,
             nonce),
         key);
