@@ -55,7 +55,9 @@ export function createSignPage(query, signal) {
       .filter(({ member_id }) => member_id === memberId)
       .map(({ choice, late_choice }) => late_choice ?? choice);
     if (choices.length === 0) throw new Error(`The tally has no node of the member "${memberId}".`);
-    if (!formContainer.hasChildNodes())
+    const isExpired = tally.outcome === "expired";
+    if (isExpired) formContainer.replaceChildren();
+    else if (!formContainer.hasChildNodes())
       formContainer.append(
         createInstructionForm({ ledger_id: ledgerId, member_id: memberId, proposal_id: proposalId }),
       );
@@ -73,7 +75,9 @@ export function createSignPage(query, signal) {
           Effective: proposal.effective_ms !== undefined && formatTime(proposal.effective_ms),
           Deadline: formatTime(proposal.deadline_ms),
           ID: createLink("proposal", { id: proposalId }, createCode(proposalId)),
-          Outcome: tally.outcome && `${tally.outcome}; a further ballot is recorded, and changes nothing`,
+          Outcome: isExpired
+            ? "expired; no further ballot is recorded"
+            : tally.outcome && `${tally.outcome}; a further ballot is recorded until the deadline, and changes nothing`,
           [`Nodes of ${memberId}`]: counts.join(", "),
         }),
       ),

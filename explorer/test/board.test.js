@@ -141,3 +141,11 @@ test("no form is offered for content that does not hash to the proposal's ID", a
   assert.equal(await page.getByLabel("Choice").count(), 0);
   await page.unrouteAll({ behavior: "ignoreErrors" });
 });
+
+test("an expired proposal has no form, and promises no further ballot", async () => {
+  const expired = await devnet.submitProposal("dispatch_rule", "manual/expired", "3", "--deadline=10s");
+  const page = await openProfile();
+  await page.goto(`${devnet.url}/explorer/#/sign?id=${expired.proposal_id}&member_id=elm`);
+  assert.equal(await page.locator("dt:text('Outcome') + dd").innerText(), "expired; no further ballot is recorded");
+  assert.equal(await page.getByLabel("Choice").count(), 0);
+});

@@ -36,11 +36,13 @@ const blsSeeds = devnet.nodes.map(
 const otherProposal = await devnet.submitProposal(TYPE, "price/a", "1");
 await devnet.submitProposal(TYPE, "price/b", "2");
 const { proposal_id } = await devnet.submitProposal(TYPE, "price/b", "3");
-await devnet.submitProposal(TYPE, "manual/price", "1", "--no-wait", "--deadline=1h");
+const openProposal = await devnet.submitProposal(TYPE, "manual/price", "1", "--no-wait", "--deadline=1h");
 const PROVED_ROUTES = [KEY_ROUTE, `key?type=${TYPE}&key=price/c`, "keys", "keys?part=price", "lookup?text=price"];
 const REPORTED_ROUTES = [
   "live",
   "open",
+  "awaiting?member_id=elm",
+  `sign?id=${openProposal.proposal_id}&member_id=elm`,
   "search",
   "members",
   "weights",
