@@ -6,6 +6,8 @@ import coop.cirrane.simulation.cluster.ClusterOptions;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -27,6 +29,14 @@ class LightNodesDownTest extends ClusterTest {
   void noStepWaitsForASilentCollectorOrRelay(long seed, int runningCount) {
     long meanLatencyMs = measureMeanLatencyMs(seed, runningCount, /* closesConnections= */ false);
     assertTrue(meanLatencyMs < 400, meanLatencyMs + " ms");
+  }
+
+  /** Only a commit quorum of at most 32 nodes bypasses the collectors and relays. */
+  @Test
+  @Tag("known-issue")
+  void knownIssueALargerQuorumWaitsForSilentCollectorsAndRelays() {
+    long meanLatencyMs = measureMeanLatencyMs(1, 40, /* closesConnections= */ false);
+    assertTrue(meanLatencyMs >= 400, "once this is fixed, expect less: " + meanLatencyMs + " ms");
   }
 
   private long measureMeanLatencyMs(long seed, int runningCount, boolean closesConnections) {
