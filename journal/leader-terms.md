@@ -73,6 +73,9 @@ objects at 10 s.
 | Lower thresholds | Honest leaders of 600 nodes exceed them under delayed votes, and each change adds to the backlog |
 | A node that is served slowly nullifies without objecting, so that it takes a third of the weight | Nodes below that third lose their votes in every window, just when the quorum is slow |
 | A limit on a term that grows with the earlier terms | It bounds the faulty share at half at best |
+| A backlog that a leader cannot feign | It chooses the size, the time and the delivery of its blocks, so every local signal is its own |
+
+Each of these was rejected by reasoning. The manual states the bounds instead, since only a run on 600 nodes could show that a tighter rule causes no chain of objections.
 
 ## On 600 nodes
 
@@ -100,6 +103,20 @@ Not built: a preference for the central region, which would save about 20 ms twi
 - **A successor's parts were accepted at any time.** It could occupy the views into which the term was continued. Nodes now take them once the term is ending.
 - **A node that jumped ahead by a notarization** took itself for the leader, by the plain draw, and nullified. It now waits for a block of the term.
 - **Ending a contested term by time alone** put its end into the last 8 views at 45 ms per block. The simulated gap was 85 to 113 ms, against at most 80.
+
+## A finalization that the successor lacks
+
+In seed 12000902 a term reached its time limit in the last 8 views. A faulty node completed a finalization of one of them, and sent it to all nodes but the successor. They nullified the void window, in which
+the successor proposed after its wait of 200 ms (`LOST_WINDOW`). It led the next window, so it kept its turn.
+
+| Option | Verdict |
+| --- | --- |
+| **The heavy nodes send their certificates to the successor once a window is void** | Chosen. The seed passes. It costs one message per heavy node and void window |
+| A longer wait | The faulty node chooses the time, and every honest change in those views would pay |
+| The successor leads the void window | A view can be notarized and nullified, so the predecessor could split the votes between two leaders |
+| The successor always skips the window after a notarized renewal view | Closes the race, but draws would then follow notarizations, which the headers do not always show. Not built |
+
+A finalization that is released within one message delay of the proposal still voids it (`knownIssueASuccessorThatLearnsOfAVoidWindowLateProposesInIt`). That costs one round of nullify votes.
 
 ## Which node keeps the lead
 

@@ -1,6 +1,7 @@
 package coop.cirrane.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -19,10 +20,12 @@ import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
+import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.byzantine.StallingLeader;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.CostModel;
+import coop.cirrane.simulation.cluster.Messages;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.cluster.SimulatedNode;
@@ -306,6 +309,70 @@ class LeaderTermTest extends ClusterTest {
     assertTrue(
         cluster.getBuildTimeMs(first) - crashMs < 200,
         "built after " + (cluster.getBuildTimeMs(first) - crashMs) + " ms");
+  }
+
+  /**
+   * Ends a term in its renewal views, and delays the nullification of the following void window by
+   * 300 ms. The successor gets no finalization of those views until {@code hiddenMs} after that
+   * window starts, and none by its own request. Returns whether it proposed in that window.
+   */
+  private boolean proposesInVoidWindow(long hiddenMs) {
+    startCluster();
+    SimulatedNode leader = cluster.getLeader();
+    SimulatedNode successor = getSuccessor();
+    long voidWindow = Views.getWindow(getView()) + 1;
+    long[] voidStartMs = {Long.MAX_VALUE};
+    boolean[] hasProposed = {false};
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, receiver, message) -> {
+              long nowMs = cluster.getWallTimeMs();
+              if (Views.getWindow(sender.getStatus().view()) >= voidWindow) {
+                voidStartMs[0] = Math.min(voidStartMs[0], nowMs);
+              }
+              if (message instanceof Message.Vote vote && vote.statement().window() == voidWindow) {
+                return nowMs - voidStartMs[0] >= 300;
+              }
+              if (message instanceof Message.BlockProposal proposal) {
+                hasProposed[0] |=
+                    proposal.block().block().header().leaderIndex() == successor.getIndex()
+                        && Views.getWindow(proposal.block().block().view()) == voidWindow;
+              }
+              long voidMs = nowMs - voidStartMs[0];
+              if (sender.equals(successor) && message instanceof Message.CertificateRequest) {
+                return voidMs >= 300;
+              }
+              return !receiver.equals(successor)
+                  || voidMs >= (message instanceof Message.Certificates ? hiddenMs : 300)
+                  || Messages.listStatements(message).stream()
+                      .noneMatch(
+                          statement ->
+                              statement.kind() == VoteKind.FINALIZE
+                                  && Terms.isRenewalView(statement.view()));
+            });
+    submitUntil(() -> getView() % Views.WINDOW_LENGTH >= 25);
+    cluster.advanceTime(Duration.ofMillis(150));
+
+    leader.execute(Replica::yieldLeadership);
+
+    submitUntil(
+        () -> Views.getWindow(cluster.getInvariants().getBlocks().getLast().view()) >= voidWindow);
+    Block first = cluster.getInvariants().getBlocks().getLast();
+    assertEquals(successor.getIndex(), first.header().leaderIndex());
+    assertEquals(voidWindow + 1, Views.getWindow(first.view()));
+    return hasProposed[0];
+  }
+
+  @Test
+  void theSuccessorLearnsOfAVoidWindowFromTheOtherNodes() {
+    assertFalse(proposesInVoidWindow(0));
+  }
+
+  @Test
+  @Tag("known-issue")
+  void knownIssueASuccessorThatLearnsOfAVoidWindowLateProposesInIt() {
+    assertTrue(proposesInVoidWindow(300), "once this is fixed, expect false");
   }
 
   private SimulatedNode getSuccessor() {

@@ -24,6 +24,7 @@ public final class ProgressMonitor {
   private final EscalatedInput escalatedInput;
   private final ConsentCollector consents;
   private long stallHandledMs = ReplicaContext.NEVER_MS;
+  private long lastVoidWindow = -1;
 
   public ProgressMonitor(
       EpochContext context,
@@ -50,6 +51,20 @@ public final class ProgressMonitor {
     pacemaker
         .findDueNullify(escalatedInput.isIgnored())
         .ifPresent(due -> voter.nullify(due.view(), due.reason()));
+    if (pacemaker.isWindowVoid() && certificates.getCurrentWindow() > lastVoidWindow) {
+      lastVoidWindow = certificates.getCurrentWindow();
+      informSuccessor();
+    }
+  }
+
+  /** A successor that lacks the renewing finalization would propose in the void window. */
+  private void informSuccessor() {
+    if (context.schedule.streamHeavyNodes().anyMatch(index -> index == context.selfIndex)) {
+      context.send(
+          context.schedule.getLeader(lastVoidWindow + 1),
+          new Message.Certificates(
+              context.getEpochNumber(), certificates.getHighestCertificates()));
+    }
   }
 
   /** A commit of inputs gives the leader more time, unless it has left something undone. */

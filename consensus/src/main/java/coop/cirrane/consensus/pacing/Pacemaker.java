@@ -162,6 +162,11 @@ public final class Pacemaker {
     return context.schedule.getTerms().isLeaderGuessed(window.number);
   }
 
+  /** Returns whether the current window continues a term that has ended. */
+  public boolean isWindowVoid() {
+    return window.isVoid && view == certificates.getCurrentView();
+  }
+
   /** Returns whether the leader has ended its term, or this node has given up on it. */
   public boolean isTermEnding() {
     return window.isVoid
