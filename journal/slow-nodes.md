@@ -46,6 +46,8 @@ weight keeps faulty nodes from making an honest node unready.
   dropped unmeasured, since they leave the skips. A rule by the declining weight fails on large clusters, where only the next leaders send `Decline`.
 - **A slow leader was timed out for ignoring an escalated input.** Its first block needs up to 500 ms with that signer, against a timeout of 400 ms. Without the skips the
   test first passed by chance, and then failed again: two windows in a row were lost, and a proposal expired. A leader that has declined and must lead now has the term's time.
+- **"It is behind" hid a slow link.** With 1 s of delay each way, a node whose two relays were slow too got a block 2 s late, and reported the lag instead of its cause (`SlowLinkTest`).
+  The clock and the link are now reported first. Whether a node declines is unchanged.
 - **A decline lost proposals.** The successor prepared its block on the predecessor's last one, dropped the proposals that this held, and then lacked them when that block was
   abandoned: one took 684 ms instead of about 100. It now prepares nothing on a block that it has nullified.
 

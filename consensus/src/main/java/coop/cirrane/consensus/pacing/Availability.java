@@ -60,14 +60,15 @@ public final class Availability {
 
   /** Returns why this node leaves its windows to others, if it does. */
   public Optional<String> findDeclineReason() {
-    if (isBehind()) {
-      return Optional.of("it is behind");
-    }
     if (clockProbe.isClockWrong()) {
       return Optional.of("its clock is wrong");
     }
     if (clockProbe.isLinkSlow()) {
       return Optional.of("its round trips to peers exceed the view timeout");
+    }
+    // Behind a slow link, one fetched block makes a node lag, so the link is the reason to report.
+    if (isBehind()) {
+      return Optional.of("it is behind");
     }
     // Once its window has begun, the leader's own pace is the better guide.
     if (clockProbe.isBusierThanPeers() && !context.isLeader(certificates.getCurrentWindow())) {
