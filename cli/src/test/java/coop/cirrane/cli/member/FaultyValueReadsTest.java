@@ -437,6 +437,46 @@ class FaultyValueReadsTest {
     }
   }
 
+  /** A command can need several proofs, so each is replayed for its own query. */
+  @Test
+  void onlyTheMaximumAgeRefusesACompleteReplay() {
+    List<String> commands =
+        List.of(
+            "value --type tariff_parameter --key stale",
+            "keys --type tariff_parameter --prefix stale",
+            "history --type tariff_parameter --key stale");
+    passChange(ProposalType.TARIFF_PARAMETER, "stale", "1", null);
+    Map<String, ObjectNode> firstProofs = new ConcurrentHashMap<>();
+    editProofs(
+        proof ->
+            proof.setAll(
+                firstProofs
+                    .computeIfAbsent(proof.get("query").toString(), _ -> proof.deepCopy())
+                    .deepCopy()));
+    Map<String, Object> oldAnswers = new HashMap<>();
+    commands.forEach(
+        command ->
+            oldAnswers.put(
+                command, readCommand(command, listUrls(1, false), TIMEOUT).orElseThrow()));
+    long recordedTimeMs = System.currentTimeMillis();
+    passChange(ProposalType.TARIFF_PARAMETER, "stale", "2", null);
+    TestSupport.waitUntil(
+        "the replayed heads are old", () -> System.currentTimeMillis() > recordedTimeMs + 1_000);
+
+    for (String command : commands) {
+      Object oldAnswer = oldAnswers.get(command);
+      String lenientCommand = command + " --max-age 1h";
+      assertEquals(
+          Optional.of(oldAnswer), readCommand(lenientCommand, listUrls(2, false), TIMEOUT));
+      Object newAnswer = readCommand(command, listUrls(0, true), TIMEOUT).orElseThrow();
+      assertNotEquals(oldAnswer, newAnswer);
+      assertEquals(Optional.of(newAnswer), readCommand(lenientCommand, listUrls(2, true), TIMEOUT));
+      assertEquals(
+          Optional.empty(),
+          readCommand(command + " --max-age 1s", listUrls(2, false), SHORT_TIMEOUT));
+    }
+  }
+
   @Test
   void allPagesOfAListHaveOneHeaderWhileItsKeysChange() {
     String value = "\"" + "x".repeat(16_000) + "\"";
