@@ -113,3 +113,61 @@ In about 3 minutes, the three heaviest pause for 20 s; 15% of the weight is kill
 | Check | Commit | Result |
 | --- | --- | --- |
 | `every_ballot`, 48 nodes on 16 hardware threads that a simulation and other tests shared | `7ab2d9b6` | **Failed**: the first key rotation got no receipt within 90 s, and 6,121 of 58,406 submissions had none when the recorder stopped. No other check was violated, and no ballot was lost. The load average was 250, a node got about 0.13 cores, and 245 declines named a lack of CPU time. That suggests overload, but does not prove it. |
+
+## Acceptance of boards, proved reads and the bug fixes
+
+Another model that wrote none of the code ran these on `ebd0b45e`, on five shared cores at a load average of 50 to 190.
+
+### A board in the browser
+
+Chromium ran against 15 node processes, by the manual alone. One member had 12 of them, one of which was down. 100,000 tariffs were open, over about 900 blocks.
+
+| Step | Result |
+| --- | --- |
+| One officer creates a key in the browser, and one imports a file, at different nodes | Both keys outlast the browser's process |
+| **Awaiting**, by type | Three bylaws by deadline, after 0.2 s |
+| The second officer's node is killed before the submission, and restarts | The page says that it does not answer, and keeps the form. The repeat casts 11 ballots, and the bylaw passes. |
+| The twelfth node returns | It casts its ballot. Its export verifies against the policy, with both reasons. |
+| Different choices; a wrong key; a removed officer; another member's node; a passed deadline | Each gets its own message. The first three were followed by a tally without a ballot of the member. |
+
+| Command, with its JVM's start | Seconds |
+| --- | --- |
+| `list --open --awaiting --type`: one URL; all 12, one of them down | 0.88, 0.97, 0.87; 0.79, 0.94, 0.78 |
+| `ballots list --type`: one URL | 0.94, 0.94, 0.84 |
+| The same with all 12: all running; one down | **2.10, 1.43, 1.48; 30.5, 30.9, 30.7**, since it retries that node until `--timeout` |
+| `head`, for comparison | 0.98, 0.78, 0.76 |
+
+The only evidence that boards cost the main job nothing is [two pairs of runs](board-instructions.md#cost) on seven nodes, without notifications.
+
+### Bugs found
+
+| Bug | Test, which failed before the fix |
+| --- | --- |
+| `watch --open` took its first entry index from one node's cursor, so a faulty node made it skip outcomes with exit code 0 | `FaultyNodeTest.watchSkipsNoOutcomeAfterACursorBeyondTheEndOfTheLedger` |
+| The explorer offered its form on an expired proposal, and said that a further ballot is recorded | `board.test.js` |
+
+`list --awaiting`, `watch --open` and the pages for awaiting and signing now also run behind faulty nodes. `ballots submit`, `export`, `vote`, `release` and `policy diff` still do not.
+One faulty node that claims a greater height can empty `list --awaiting` beside honest ones. The output then names it as the only reporter.
+
+### Planted faults in proved reads
+
+The first four were in one build, so they are attributed by the tests' messages.
+
+| Fault | Result |
+| --- | --- |
+| The first answer wins a comparison | 20 cases of `ComparedReadsTest` failed |
+| A short segment demotes no node | `leavesANodeThatSendsOneBlockPerCall` failed |
+| The leaves need not lead to `value_root` | One of nine cases of `anAlteredProofGivesNoWrongAnswer` failed |
+| No maximum age | The test of replays failed only on an error's text, since its replay held a proof for another query |
+| The same, against the new `onlyTheMaximumAgeRefusesACompleteReplay` | It failed with the replaced value |
+
+### Other runs
+
+| Check | Result |
+| --- | --- |
+| Seven reproductions, with and without `--control`: an unknown parameter, a password in a URL, a rate limit, a renewed certificate, a damaged startup cache, a vote across a boundary, and a restored node | 13 of 14 exited with 0. The renewed certificate **failed twice in its set-up**: `faketime` was missing, and then the node was not ready within 60 s, under load and with a certificate of 30 s. A third run, on less busy cores, passed. |
+| `ValueNodeBenchmark` with `random` keys, at 1, 2 and 4 million | A peak of 670, 710 and 759 MB; a p99 of 18, **41** and 11 ms; at most 4,413 B. That took 21 minutes, and 20 million were not reached. |
+| 260 of 300 simulated nodes connected and silent, so that a quorum needs over 32 | A mean latency of 1,217 ms, now a `knownIssue` test |
+
+By their names and journal entries, the bugs that were listed for this release each have a test, except two: the wording of the promises, and a requeue in `SetSigner`, which is deleted. Most test bodies were not read.
+`consensus` has 24,645 lines, against a target below 19,004.
