@@ -16,7 +16,6 @@ import java.util.function.BooleanSupplier;
 /** Follows the commits of a node or a mirror, so that other threads can wait for them. */
 class LedgerMonitor implements ReplicaListener {
   private final LedgerArchive archive;
-  private final NewestSegment newestSegment = new NewestSegment();
   private volatile CountDownLatch nextHead = new CountDownLatch(1);
   private volatile Epoch epoch;
   private volatile boolean isHalted;
@@ -33,7 +32,6 @@ class LedgerMonitor implements ReplicaListener {
 
   @Override
   public void onCommitted(ExecutedBlock block, Optional<Head> head) {
-    newestSegment.addBlock(block.block(), head);
     if (head.isPresent()) {
       // The waiters wake one another, so this thread's cost does not grow with their number.
       CountDownLatch previous = nextHead;
@@ -49,10 +47,6 @@ class LedgerMonitor implements ReplicaListener {
 
   Epoch getEpoch() {
     return epoch;
-  }
-
-  NewestSegment getNewestSegment() {
-    return newestSegment;
   }
 
   void checkNotHalted() {

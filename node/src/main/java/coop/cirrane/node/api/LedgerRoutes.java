@@ -8,6 +8,8 @@ import coop.cirrane.core.api.MerklePath;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Domain;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
@@ -106,15 +108,17 @@ final class LedgerRoutes {
             .await(() -> monitor.awaitCondition(() -> findHead.get().isPresent(), waitMs))) {
       return new ApiResponse.Content(204, Map.of(), new byte[0]);
     }
-    Head head = findOrConfirmAbsence(findHead, () -> "the chain has no block at height " + height);
-    Optional<byte[]> newest =
-        monitor.getNewestSegment().findEncoding(height, head.header().height());
-    return ApiResponse.createContent(
-        200,
-        "application/octet-stream",
-        newest.isPresent()
-            ? newest.get()
-            : gateway.runQuery(request, () -> NewestSegment.encodeSegment(readChain(height))));
+    findOrConfirmAbsence(findHead, () -> "the chain has no block at height " + height);
+    return gateway.runQuery(
+        request,
+        () ->
+            ApiResponse.createContent(
+                200,
+                "application/octet-stream",
+                new ByteWriter()
+                    .writeByte(Domain.FORMAT_VERSION)
+                    .write(readChain(height))
+                    .toBytes()));
   }
 
   private ChainSegment readChain(long height) {
