@@ -40,17 +40,18 @@ public final class EncodedBody {
   public Optional<SignedProposal> findProposal(int position) {
     List<SignedProposal> found = new ArrayList<>();
     int[] nextPosition = {0};
-    PartsBody.visitParts(
+    PartsBody.scanParts(
         bytes,
         BodyPart.Proposals.TAG,
         reader -> {
           for (int count = reader.readCount(Limits.MAX_BATCH_SIZE); count > 0; count--) {
             if (nextPosition[0]++ == position) {
               found.add(SignedProposal.read(reader));
-            } else {
-              var _ = SignedProposal.readWithKnownId(reader, Digest.ZERO);
+              return false;
             }
+            var _ = SignedProposal.readWithKnownId(reader, Digest.ZERO);
           }
+          return true;
         });
     return found.stream().findFirst();
   }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * The body of a block from rules version 4 on: a marker, then each part with its length. Its hash
@@ -82,6 +83,19 @@ public final class PartsBody {
 
   /** Passes a reader at the inputs of each part with {@code tag}, which must all be consumed. */
   static void visitParts(byte[] bodyBytes, int tag, Consumer<ByteReader> visitor) {
+    scanParts(
+        bodyBytes,
+        tag,
+        reader -> {
+          visitor.accept(reader);
+          return true;
+        });
+  }
+
+  /**
+   * Like {@link #visitParts}, but it stops, also inside a part, when {@code visitor} returns false.
+   */
+  static void scanParts(byte[] bodyBytes, int tag, Predicate<ByteReader> visitor) {
     if (!hasMarker(bodyBytes)) {
       return;
     }
@@ -90,7 +104,9 @@ public final class PartsBody {
     for (int partIndex = 0; reader.hasRemaining(); partIndex++) {
       int endOffset = readPartLength(reader, partIndex) + reader.getOffset();
       if (reader.readByte() == tag) {
-        visitor.accept(reader);
+        if (!visitor.test(reader)) {
+          return;
+        }
         checkArgument(reader.getOffset() == endOffset, "part %s has a wrong length", partIndex);
       } else {
         reader.skipFixed(endOffset - reader.getOffset());

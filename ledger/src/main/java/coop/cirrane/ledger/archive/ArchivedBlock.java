@@ -274,14 +274,33 @@ public record ArchivedBlock(
     boolean hasHead = reader.readBoolean();
     Block block = Block.readBody(reader, readHeaderFields(reader, isExtended));
     Optional<Head> head =
-        hasHead
-            ? Optional.of(
-                new Head(
-                    readOrDefault(reader, BlockHeader::read, block.header()),
-                    NodeSet.read(reader),
-                    reader.readCompressedBlsSignature()))
-            : Optional.empty();
+        hasHead ? Optional.of(readHead(reader, block.header())) : Optional.empty();
     return new ArchivedBlock(block, head, List.of(), List.of(), List.of());
+  }
+
+  private static Head readHead(ByteReader reader, BlockHeader blockHeader) {
+    return new Head(
+        readOrDefault(reader, BlockHeader::read, blockHeader),
+        NodeSet.read(reader),
+        reader.readCompressedBlsSignature());
+  }
+
+  /**
+   * Decodes the entries before the ledger index {@code endIndex} from a valid encoding. It hashes
+   * neither the body nor a later entry.
+   */
+  public static EntryPrefix readEntryPrefix(byte[] encoding, long endIndex) {
+    ByteReader reader = new ByteReader(encoding);
+    boolean isExtended = readVersion(reader) == EXTENDED_FORMAT_VERSION;
+    boolean hasHead = reader.readBoolean();
+    // No entry depends on the body hash.
+    BlockHeader header = readHeaderFields(reader, isExtended).apply(Digest.ZERO);
+    reader.skipFixed(reader.readCount(Limits.MAX_BODY_BYTES));
+    if (hasHead) {
+      var _ = readHead(reader, header);
+    }
+    return new EntryPrefix(
+        header.height(), header.ledgerSize(), readEntries(reader, header, endIndex));
   }
 
   public static ArchivedBlock read(ByteReader reader) {
@@ -290,7 +309,7 @@ public record ArchivedBlock(
     return new ArchivedBlock(
         block,
         prefix.head,
-        readEntries(reader, block.header()),
+        readEntries(reader, block.header(), Long.MAX_VALUE),
         reader.readList(Limits.MAX_BATCH_SIZE, SignedProposal::read),
         reader.readList(EpochTransition.MAX_CHANGE_COUNT, SnapshotChange::read),
         block.header().extension().isPresent()
@@ -378,10 +397,12 @@ public record ArchivedBlock(
         | reader.readCount((1 << LOW_BIT_COUNT) - 1);
   }
 
-  private static List<Entry> readEntries(ByteReader reader, BlockHeader header) {
+  private static List<Entry> readEntries(ByteReader reader, BlockHeader header, long endIndex) {
     int count = reader.readCount((int) Math.min(MAX_ENTRY_COUNT, header.ledgerSize()));
     List<Entry> entries = new ArrayList<>();
-    for (long index = header.ledgerSize() - count; index < header.ledgerSize(); index++) {
+    for (long index = header.ledgerSize() - count;
+        index < Math.min(endIndex, header.ledgerSize());
+        index++) {
       Digest previousHash =
           entries.isEmpty() ? Digest.read(reader) : entries.getLast().computeHash();
       entries.add(

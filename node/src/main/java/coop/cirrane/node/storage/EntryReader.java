@@ -12,6 +12,7 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.AddedBallots;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.ledger.archive.EntryDetails;
+import coop.cirrane.ledger.archive.EntryPrefix;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.table.MerkleNode;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class EntryReader implements MerkleNodeSource {
   private final DiskLedgerStore store;
   private @Nullable ArchivedBlock entryBlock;
+  private EntryPrefix entryPrefix = EntryPrefix.EMPTY;
   private @Nullable ArchivedBlock openingBlock;
   private RecordIndex.@Nullable Opening page;
 
@@ -32,13 +34,13 @@ final class EntryReader implements MerkleNodeSource {
   }
 
   ArchivedBlock getBlock(long height) {
-    return store
-        .findArchivedBlock(height)
-        .orElseThrow(
-            () ->
-                store.getManifest().holdsBlock(height)
-                    ? store.getBlocks().createReadError(height)
-                    : createMissingBlockError(height));
+    return store.findArchivedBlock(height).orElseThrow(() -> createReadError(height));
+  }
+
+  private HistoryUnavailableException createReadError(long height) {
+    return store.getManifest().holdsBlock(height)
+        ? store.getBlocks().createReadError(height)
+        : createMissingBlockError(height);
   }
 
   static HistoryUnavailableException createMissingBlockError(long height) {
@@ -57,7 +59,7 @@ final class EntryReader implements MerkleNodeSource {
     return entryBlock;
   }
 
-  private ArchivedBlock loadBlockOfEntry(long ledgerIndex) {
+  private long searchHeightOfEntry(long ledgerIndex) {
     checkHeld(ledgerIndex, ledgerIndex + 1);
     long[] height = {0};
     store
@@ -69,7 +71,38 @@ final class EntryReader implements MerkleNodeSource {
               height[0] = new EntriesRow(value).getHeight();
               return false;
             });
-    ArchivedBlock archived = getBlock(height[0]);
+    return height[0];
+  }
+
+  /**
+   * Prepares the reads of an entry and of its low siblings, for a caller that expects to need no
+   * later entry of the block. A second entry of one block loads all of it instead.
+   */
+  void loadEntryPrefix(long ledgerIndex) {
+    if (isLoaded(ledgerIndex)
+        || entryPrefix.isInBlock(ledgerIndex)
+        || store.getDecisions().findItem(ledgerIndex) != null
+        || store.getBlocks().findRecentByEntry(ledgerIndex).isPresent()) {
+      return;
+    }
+    long height = searchHeightOfEntry(ledgerIndex);
+    if (store.getManifest().holdsBlock(height) && store.getBlocks().findRecent(height).isEmpty()) {
+      byte[] record = store.getBlocks().readRecord(height);
+      if (record == null) {
+        throw createReadError(height);
+      }
+      long lastSiblingIndex = ledgerIndex | ((1L << BlockIndexer.MIN_STORED_LEVEL) - 1);
+      entryPrefix = ArchivedBlock.readEntryPrefix(record, lastSiblingIndex + 1);
+    }
+  }
+
+  private boolean isLoaded(long ledgerIndex) {
+    return entryPrefix.containsEntry(ledgerIndex)
+        || (entryBlock != null && entryBlock.containsEntry(ledgerIndex));
+  }
+
+  private ArchivedBlock loadBlockOfEntry(long ledgerIndex) {
+    ArchivedBlock archived = getBlock(searchHeightOfEntry(ledgerIndex));
     if (!archived.containsEntry(ledgerIndex)) {
       throw new HistoryUnavailableException("entry " + ledgerIndex + " is not held by this node");
     }
@@ -115,12 +148,20 @@ final class EntryReader implements MerkleNodeSource {
   }
 
   Entry getEntry(long ledgerIndex) {
-    return getBlockOfEntry(ledgerIndex).getEntry(ledgerIndex);
+    return entryPrefix.containsEntry(ledgerIndex)
+        ? entryPrefix.getEntry(ledgerIndex)
+        : getBlockOfEntry(ledgerIndex).getEntry(ledgerIndex);
   }
 
   long getHeightOfEntry(long ledgerIndex) {
     DecisionCache.Item cached = store.getDecisions().findItem(ledgerIndex);
-    return cached != null ? cached.height() : getBlockOfEntry(ledgerIndex).height();
+    return cached != null ? cached.height() : loadHeightOfEntry(ledgerIndex);
+  }
+
+  private long loadHeightOfEntry(long ledgerIndex) {
+    return entryPrefix.containsEntry(ledgerIndex)
+        ? entryPrefix.height()
+        : getBlockOfEntry(ledgerIndex).height();
   }
 
   /**
@@ -130,9 +171,7 @@ final class EntryReader implements MerkleNodeSource {
   void cacheLowSiblings(long ledgerIndex) {
     for (int level = 0; level < BlockIndexer.MIN_STORED_LEVEL; level++) {
       long sibling = ledgerIndex >>> level ^ 1;
-      if (entryBlock != null
-          && entryBlock.containsEntry(sibling << level)
-          && entryBlock.containsEntry(((sibling + 1) << level) - 1)) {
+      if (isLoaded(sibling << level) && isLoaded(((sibling + 1) << level) - 1)) {
         var _ = getNode(level, sibling);
       }
     }
@@ -148,14 +187,13 @@ final class EntryReader implements MerkleNodeSource {
     if (cached != null && store.getManifest().holdsEntries(ledgerIndex, ledgerIndex + 1)) {
       return cached.details();
     }
-    ArchivedBlock archived = getBlockOfEntry(ledgerIndex);
-    EntryDetails details = loadDetails(archived, ledgerIndex, isScattered);
-    store.getDecisions().offerEntry(archived.height(), details);
+    long height = loadHeightOfEntry(ledgerIndex);
+    EntryDetails details = loadDetails(getEntry(ledgerIndex), isScattered);
+    store.getDecisions().offerEntry(height, details);
     return details;
   }
 
-  private EntryDetails loadDetails(ArchivedBlock archived, long ledgerIndex, boolean isScattered) {
-    Entry entry = archived.getEntry(ledgerIndex);
+  private EntryDetails loadDetails(Entry entry, boolean isScattered) {
     return switch (entry.content()) {
       case Entry.Decision decision ->
           new EntryDetails(
@@ -164,7 +202,7 @@ final class EntryReader implements MerkleNodeSource {
           new EntryDetails(
               entry,
               Optional.empty(),
-              archived.findEvidence(entry.findEvidenceHash().orElseThrow()));
+              getBlockOfEntry(entry.index()).findEvidence(entry.findEvidenceHash().orElseThrow()));
       case Entry.EpochChange _ -> new EntryDetails(entry, Optional.empty(), Optional.empty());
     };
   }

@@ -36,14 +36,17 @@ final class SearchResults {
 
   /** Loads the entry, and keeps it if it matches. */
   void addCandidate(long ledgerIndex) {
+    boolean isDistant =
+        lastHeight >= 0 && Math.abs(ledgerIndex - lastIndex) > MIN_SCATTERED_DISTANCE;
+    if (isDistant) {
+      reader.loadEntryPrefix(ledgerIndex);
+    }
     long height = reader.getHeightOfEntry(ledgerIndex);
     boolean isNewBlock = height != lastHeight;
     cost += isNewBlock ? BLOCK_COST : 0;
-    boolean isScattered =
-        isNewBlock && lastHeight >= 0 && Math.abs(ledgerIndex - lastIndex) > MIN_SCATTERED_DISTANCE;
     lastHeight = height;
     lastIndex = ledgerIndex;
-    EntryDetails details = reader.getDetails(ledgerIndex, isScattered);
+    EntryDetails details = reader.getDetails(ledgerIndex, isNewBlock && isDistant);
     if (filter.matches(details)) {
       if (isNewBlock) {
         reader.cacheLowSiblings(ledgerIndex);

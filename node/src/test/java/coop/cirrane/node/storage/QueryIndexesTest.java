@@ -1,5 +1,6 @@
 package coop.cirrane.node.storage;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -8,13 +9,17 @@ import coop.cirrane.core.api.DecisionCounts;
 import coop.cirrane.core.api.Participation;
 import coop.cirrane.core.block.ReadPoint;
 import coop.cirrane.core.codec.CodecAssertions;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.merkle.MerkleProofs;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.TestNetwork;
+import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.ledger.archive.EntryDetails;
 import coop.cirrane.ledger.archive.EntryFilter;
 import coop.cirrane.ledger.archive.EntryPage;
+import coop.cirrane.ledger.archive.EntryPrefix;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.engine.EngineChain;
 import java.io.IOException;
@@ -173,6 +178,49 @@ class QueryIndexesTest {
 
       KeyPrefixIndex.Search search = storage.getStore().searchKeyPrefix("o", _ -> {});
       assertEquals(List.of(1L, 0L), List.of(search.skipForward(0), search.skipBackward(1)));
+    }
+  }
+
+  @Test
+  void readsTheSameEntriesFromABlockPrefixAsFromTheWholeBlock() throws IOException {
+    RandomLedger ledger = RandomLedger.createUpgraded(1, 40, 150);
+    EngineChain chain = ledger.getChain();
+    SignedProposal[] proposals =
+        IntStream.range(0, 100)
+            .mapToObj(_ -> chain.createPlainProposal(60_000))
+            .toArray(SignedProposal[]::new);
+    chain.vote(chain.openProposals(proposals), "y".repeat(100), chain.listNodeIndexes());
+    ledger.openFilledStorage(directory).close();
+
+    try (LedgerStorage storage = ledger.openStorage(directory)) {
+      DiskLedgerStore store = storage.getStore();
+      long ledgerSize = storage.getArchive().getLedgerSize();
+      Digest root = store.findLatestHead().orElseThrow().header().ledgerRoot();
+      for (long index = 0; index < ledgerSize; index++) {
+        ArchivedBlock block = new EntryReader(store).getBlockOfEntry(index);
+        EntryPrefix prefix =
+            ArchivedBlock.readEntryPrefix(
+                requireNonNull(store.getBlocks().readRecord(block.height())), index + 1);
+        assertEquals(
+            new EntryPrefix(
+                block.height(),
+                block.header().ledgerSize(),
+                block.entries().subList(0, (int) (index + 1 - block.getFirstIndex()))),
+            prefix);
+
+        EntryReader reader = new EntryReader(store);
+        reader.loadEntryPrefix(index);
+        assertEquals(block.height(), reader.getHeightOfEntry(index));
+        assertEquals(new EntryReader(store).getDetails(index), reader.getDetails(index, true));
+        reader.cacheLowSiblings(index);
+        assertTrue(
+            MerkleProofs.verifyInclusion(
+                block.getEntry(index).computeHash(),
+                index,
+                ledgerSize,
+                reader.proveInclusion(index, ledgerSize),
+                root));
+      }
     }
   }
 
