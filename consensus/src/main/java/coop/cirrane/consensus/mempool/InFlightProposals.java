@@ -25,7 +25,10 @@ final class InFlightProposals {
 
   private InFlightProposals() {}
 
-  /** Returns the proposals in the order of their turns. Each member's are its oldest, in order. */
+  /**
+   * Returns the proposals in the order of their turns. Each member's are in the order of
+   * acceptance.
+   */
   static List<Pending> selectProposals(Collection<MemberQueue> queues, int nodeCount, long nowMs) {
     List<Candidate> candidates = new ArrayList<>();
     for (MemberQueue queue : queues) {

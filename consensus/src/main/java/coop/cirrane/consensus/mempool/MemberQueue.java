@@ -32,17 +32,27 @@ final class MemberQueue {
     final MemberQueue queue;
     final long acceptedMs;
 
+    /** From the acceptance to the deadline. */
+    private final long lifetimeMs;
+
     /** The last window whose leader has it, or -1 if it is due. */
     long sentWindow = -1;
 
     long sentMs;
     int resendCount;
 
-    private Pending(SignedProposal proposal, MemberQueue queue, long acceptedMs) {
+    private Pending(SignedProposal proposal, MemberQueue queue, long acceptedMs, long lifetimeMs) {
+      this.lifetimeMs = lifetimeMs;
       this.proposal = proposal;
       this.queue = queue;
       this.acceptedMs = acceptedMs;
       sentMs = acceptedMs;
+    }
+
+    /** Returns whether it has waited for a quarter of its lifetime, and can still open. */
+    private boolean isUrgent(long nowMs) {
+      long waitMs = nowMs - acceptedMs;
+      return waitMs > lifetimeMs / 4 && waitMs < lifetimeMs;
     }
 
     /** Returns since when the proposal has waited without a turn of its member. */
@@ -114,12 +124,13 @@ final class MemberQueue {
     return Math.max(drainRate, assumedRate) * durationMs / RATE_INTERVAL_MS;
   }
 
-  Pending add(SignedProposal signed, long nowMs) {
+  /** {@code nowMs} is monotonic, and {@code wallTimeMs} is the same instant on the wall clock. */
+  Pending add(SignedProposal signed, long nowMs, long wallTimeMs) {
     if (size() == 0) {
       progressMs = nowMs;
       stallAllowance = 0;
     }
-    Pending pending = new Pending(signed, this, nowMs);
+    Pending pending = new Pending(signed, this, nowMs, signed.proposal().deadlineMs() - wallTimeMs);
     proposals.add(pending);
     byteCount += ProposalPool.estimateByteCount(signed);
     return pending;
@@ -152,11 +163,14 @@ final class MemberQueue {
 
   /**
    * Returns the oldest proposals, of which {@link InFlightProposals} selects. Of a backlog these
-   * are about as many as blocks take in one interval, since each new leader gets them again.
+   * are about as many as blocks take in one interval, since each new leader gets them again. As
+   * many urgent ones follow, since a backlog can outlast a short deadline.
    */
   Iterable<Pending> getInFlight(long nowMs) {
     int count = getDrainedCount() + (isDelayed(nowMs) ? MIN_QUEUE_LIMIT : BURST_IN_FLIGHT_COUNT);
-    return Iterables.limit(proposals, count);
+    Iterable<Pending> urgent =
+        Iterables.filter(Iterables.skip(proposals, count), pending -> pending.isUrgent(nowMs));
+    return Iterables.concat(Iterables.limit(proposals, count), Iterables.limit(urgent, count));
   }
 
   /** Returns how many proposals blocks have recently taken in one interval. */

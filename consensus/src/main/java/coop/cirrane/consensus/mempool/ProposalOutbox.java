@@ -89,7 +89,7 @@ final class ProposalOutbox {
           "%s proposals of member %s wait for a block, the oldest for %s ms"
               .formatted(queue.size(), memberId, nowMs - queue.getOldest().acceptedMs));
     }
-    byId.put(signed.id(), queue.add(signed, nowMs));
+    byId.put(signed.id(), queue.add(signed, nowMs, replica.host().getWallTimeMs()));
     byteCount += ProposalPool.estimateByteCount(signed);
     replica.listener().onProposalAccepted(signed.id());
     scheduleSend();

@@ -34,7 +34,7 @@ class InFlightProposalsTest {
   private MemberQueue addQueue(int proposalCount, long acceptedMs) {
     MemberQueue queue = new MemberQueue(acceptedMs);
     for (int count = 0; count < proposalCount; count++) {
-      var _ = queue.add(largestProposal, acceptedMs);
+      var _ = queue.add(largestProposal, acceptedMs, 0);
     }
     queues.add(queue);
     return queue;
@@ -59,10 +59,33 @@ class InFlightProposalsTest {
   }
 
   @Test
+  void aProposalPassesItsMembersBacklogFromAQuarterOfItsLifetimeUntilItsDeadline() {
+    SignedProposal proposal =
+        TestNetwork.createModelled(1, 1, 1, 1)
+            .createProposal(
+                List.of(new KeyChange(ProposalType.DISPATCH_RULE, "key", "1")),
+                "",
+                OptionalLong.empty(),
+                TestChain.START_TIME_MS);
+    long deadlineMs = proposal.proposal().deadlineMs();
+    MemberQueue queue = addQueue(0, 0);
+    List<Pending> backlog =
+        IntStream.range(0, 100).mapToObj(_ -> queue.add(proposal, 0, deadlineMs - 60_000)).toList();
+    Pending brief = queue.add(proposal, 0, deadlineMs - 10_000);
+
+    List<Pending> oldest = backlog.subList(0, 32);
+    assertEquals(oldest, InFlightProposals.selectProposals(queues, 600, 2_500));
+    List<Pending> expected = new ArrayList<>(oldest);
+    expected.add(brief);
+    assertEquals(expected, InFlightProposals.selectProposals(queues, 600, 2_501));
+    assertEquals(oldest, InFlightProposals.selectProposals(queues, 600, 10_000));
+  }
+
+  @Test
   void aMemberWhoseProposalsAreDroppedDoesNotKeepTheFirstTurn() {
     MemberQueue refused = addQueue(1, 0);
     MemberQueue other = addQueue(1, 1);
-    var _ = refused.add(largestProposal, 2);
+    var _ = refused.add(largestProposal, 2, 0);
     refused.remove(refused.getOldest());
     assertEquals(List.of(other.getOldest()), InFlightProposals.selectProposals(queues, 600, 3));
   }
