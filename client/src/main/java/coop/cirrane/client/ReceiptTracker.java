@@ -39,7 +39,7 @@ final class ReceiptTracker implements StreamPool.Listener {
   private static final long MAX_HEDGE_DELAY_NS = 60_000_000_000L;
   private static final int MAX_HEDGED_HOLDER_COUNT = 2;
 
-  /** The backoff leaves a proposal about eight retries before it fails at half of its lifetime. */
+  /** The backoff leaves a proposal about eight retries in the first half of its lifetime. */
   private static final int RETRY_DELAYS_PER_LIFETIME = 16;
 
   /**
@@ -229,7 +229,8 @@ final class ReceiptTracker implements StreamPool.Listener {
         && pending.lastError != null
         && pending.lastError.code() == ErrorCode.OVERLOADED
         && pending.deliveries.isUnsent()
-        && pending.isPastHalfOfLifetime(nowNs)) {
+        && pending.isPastHalfOfLifetime(nowNs)
+        && !hasTimeForDecision(pending, budget, nowNs)) {
       fail(pending, pending.lastError); // It would open with too little time left for its ballots.
       return;
     }
@@ -278,6 +279,16 @@ final class ReceiptTracker implements StreamPool.Listener {
     if (cause == null && pending.proposal != null) {
       standbyMonitor.onSubmitted(connection, pending, nowNs);
     }
+  }
+
+  /**
+   * Returns whether receipts arrive, and the rest of the lifetime exceeds both a quarter of it and 1.5 times their latency.
+   */
+  static boolean hasTimeForDecision(PendingProposal pending, ResendBudget budget, long nowNs) {
+    long lifetimeNs = TimeUnit.MILLISECONDS.toNanos(pending.lifetimeMs);
+    return budget.hasRecentReceipts()
+        && lifetimeNs - (nowNs - pending.creationTimeNs)
+            > Math.max(lifetimeNs / 4, budget.getUsualLatencyBoundNs() / 2);
   }
 
   /** Returns whether no further stream is healthy, and a node can be reached without one. */

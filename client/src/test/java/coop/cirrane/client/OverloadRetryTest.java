@@ -19,6 +19,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A client resends proposals while the queues of its nodes are full. */
 class OverloadRetryTest {
@@ -81,6 +83,21 @@ class OverloadRetryTest {
             createPending(60_000, 0, 10, true));
     assertEquals(
         expected, expected.reversed().stream().sorted(ReceiptTracker.RETRY_ORDER).toList());
+  }
+
+  /** The lifetime is 40 s. A latency of 0 stands for no receipt. */
+  @ParameterizedTest
+  @CsvSource({"0, 21, false", "2, 29, true", "2, 31, false", "10, 24, true", "10, 26, false"})
+  void retriesPastHalfOfTheLifetimeWhileReceiptsShowThatTheRestSuffices(
+      long latencySeconds, long waitSeconds, boolean expected) {
+    var budget = new ResendBudget(0);
+    if (latencySeconds > 0) {
+      budget.recordReceipt(Duration.ofSeconds(latencySeconds).toNanos(), false, true);
+    }
+    assertEquals(
+        expected,
+        ReceiptTracker.hasTimeForDecision(
+            createPending(40_000, 0, 1, true), budget, Duration.ofSeconds(waitSeconds).toNanos()));
   }
 
   @Test
