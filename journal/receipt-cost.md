@@ -154,3 +154,27 @@ so their receipts all moved from the nodes that had prepared them to nodes that 
 A hedge now goes to the standby. A third node gets the proposal only after half of its lifetime, if one of the two has delivered another receipt meanwhile. The gain was not measured.
 
 **Cost.** Two nodes that both drop one proposal, and serve the others, delay it by that long.
+
+## A client with many light streams
+
+**Problem.** On 600 nodes a load generator needed 5 to 7 ms of CPU time per receipt, and two of nine fell up to 19 s behind. Each has about 67 streams, most with one or two proposals a second, so nearly every record arrives on every stream.
+
+`ReceiptClientBenchmark` now models one generator: 67 streams, 407 receipts a second, paced records, and 95 KB per receipt, which is 310 Mbit/s. The guess that pairings dominate was wrong. Most records have one Ed25519 signature,
+which is checked once for all streams. Decoding the choices of each copy was over a third of the Java samples, and three quarters of the allocation.
+
+**Change.** A reader looks up known choices by their first 60 bytes and compares the rest, which needs no length field. Process CPU time with Shenandoah, three alternating runs on six cores that a build shared:
+
+| Per receipt | CPU, ms | Allocated, KB |
+| --- | --- | --- |
+| Each stream decodes | 3.2, 3.8, 3.5 | 486 to 494 |
+| **Known choices are compared** | 2.1, 2.8, 3.1 | 122 to 130 |
+
+An earlier pair under the profiler had 2.0 to 3.0 ms against 2.1 to 2.2, so the gain in time is less certain than that in allocation. The benchmark has no sockets, and it does not reproduce the lag.
+
+| Option | Verdict |
+| --- | --- |
+| `KnownKeyScheme` in the generator | Built and dropped. The training run includes `bench`, and the startup cache could not be written once it had loaded the vector module. It would save an estimated 0.4 ms per receipt. |
+| One head check per block, whatever its certificate | Not built. By arithmetic, the few certificates of a block cost under 0.1 core. |
+
+**A client that was behind did more work**, by reading. It hedged proposals whose receipt was in its own queue. When 64 MiB were unverified it closed the stream, and sent all its proposals again at once. Both now wait for the bundles
+that had arrived by then, unless these wait for the node's transitions. `VerificationBacklogTest` fails without either change; the gain was not measured. A failover from a node that is silent or behind does not wait.

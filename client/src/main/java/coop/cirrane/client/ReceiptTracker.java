@@ -43,15 +43,15 @@ final class ReceiptTracker implements StreamPool.Listener {
   private static final int RETRY_DELAYS_PER_LIFETIME = 16;
 
   /**
-   * Those that are about to fail go first, oldest first. Among the others the newest do, so that
-   * the backlog of an overload delays no later proposal. Short lifetimes precede long ones, and
-   * those that a quota keeps refusing take only what is left.
+   * Short lifetimes go first, and then those that are about to fail, oldest first. Among the others
+   * the newest do, so that the backlog of an overload delays no later proposal. Those that a quota
+   * keeps refusing take only what is left.
    */
   static final Comparator<PendingProposal> RETRY_ORDER =
       Comparator.<PendingProposal, Boolean>comparing(
               pending -> pending.retryCount > (pending.isUrgent ? 3 : 1) * RETRIES_PER_NODE)
-          .thenComparing(pending -> !pending.isUrgent)
           .thenComparingLong(pending -> Long.highestOneBit(pending.lifetimeMs))
+          .thenComparing(pending -> !pending.isUrgent)
           .thenComparing(
               (first, second) ->
                   (first.isUrgent ? -1 : 1)
@@ -282,7 +282,8 @@ final class ReceiptTracker implements StreamPool.Listener {
   }
 
   /**
-   * Returns whether receipts arrive, and the rest of the lifetime exceeds both a quarter of it and 1.5 times their latency.
+   * Returns whether receipts arrive, and the rest of the lifetime exceeds both a quarter of it and
+   * 1.5 times their latency.
    */
   static boolean hasTimeForDecision(PendingProposal pending, ResendBudget budget, long nowNs) {
     long lifetimeNs = TimeUnit.MILLISECONDS.toNanos(pending.lifetimeMs);

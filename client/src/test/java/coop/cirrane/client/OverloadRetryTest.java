@@ -73,13 +73,14 @@ class OverloadRetryTest {
   }
 
   @Test
-  void urgentProposalsGoFirstAndByAgeUnlessTheyAreAlwaysRefused() {
+  void urgentProposalsOfOneLifetimeGoFirstAndByAgeUnlessTheyAreAlwaysRefused() {
     List<PendingProposal> expected =
         List.of(
             createPending(10_000, 3, 5, true),
+            createPending(10_000, 4, 1, false),
             createPending(60_000, 1, 9, true),
             createPending(60_000, 2, 1, true),
-            createPending(10_000, 4, 1, false),
+            createPending(60_000, 5, 1, false),
             createPending(60_000, 0, 10, true));
     assertEquals(
         expected, expected.reversed().stream().sorted(ReceiptTracker.RETRY_ORDER).toList());
