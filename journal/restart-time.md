@@ -47,3 +47,50 @@ It was ready after 10.6, 10.8 and 9.6 s, and no proposal failed.
 
 The node used 2.1 s in its main thread, 2.7 s in the replica and 2.7 s in the compilers. Without code in the startup cache, which JDK 25 cannot store, the goal of 4 s is out of reach.
 A fence that is submitted during the replay would hide the last phase. It was not built: the policy's scan would then compete with the replay, and a node that is far behind would escalate a stale fence every second.
+
+## The order and the number of compilations
+
+A profile of a restart under `delayed` is flat, except for the compilers. In its first 40 s one node compiled over 8,000 methods with C1 and about 240 with C2, and its replica thread spent 7.5 s in C1's code and 0.5 s in C2's.
+Two minutes after a start, C2's queue held 2,270 methods. The compilation log suggests two causes.
+
+- A method with a profile in the startup cache is compiled at its first notification: by C1 after 128 calls, and by C2 after 2,048 more. The thresholds that we raised earlier do not apply to it.
+- Such a method runs in tier 2, and C2 takes every method of tier 3 first. `PageTally.getWeight` and `TreeUpdate.findLeaf`, among the hottest, waited behind them, many of which are lambdas.
+
+| Option | Flags |
+| --- | --- |
+| Later C1 | `Tier0InvokeNotifyFreqLog=10` |
+| Later C2 | `Tier2InvokeNotifyFreqLog=14`, `Tier2BackedgeNotifyFreqLog=17` |
+| No tier 3 while C2 has a queue | `Tier3DelayOn=5`, `Tier3DelayOff=2` |
+
+Eight light nodes of 22 restarted at the same moment, each with other options, which rotated over the nodes. The load was `delayed` at 3,000/s with its backlog, on a quiet AMD EPYC with a core per node. Times are in seconds from `devnet start`.
+
+| Options | API listens, median | Ready: mean and range of 8 | After 20 s of downtime |
+| --- | --- | --- | --- |
+| None | 5.6 | 10.1; 9.0 to 10.7 | 17.1, 14.9, 15.9 |
+| No tier 3 | 5.3 | 9.6; 8.4 to 11.1 | 14.0, 15.5, 15.9 |
+| Later C1 | 5.3 | 9.9; 8.6 to 11.0 | 14.9, 18.5, 16.8 |
+| No tier 3, later C1 | 5.3 | 9.8; 8.5 to 11.6 | 20.1, 17.4, 15.3 |
+| All three | 5.0 | 9.1; 8.3 to 9.8 | 13.1, 14.0, 12.9 |
+| No tier 3, and C2 at nice 6 until the node is ready | 5.3 | 10.2; 8.6 to 11.5 | 15.5, 15.6, 16.8 |
+| All three, and C2 at nice 6 | 4.9 | 9.1; 8.3 to 10.8 | 13.4, 14.9, 13.7 |
+| All three, with later compilation of loops and of methods without a profile | 4.9 | 8.9; 7.5 to 10.0 | 11.4, 16.0, 15.4 |
+
+All three looked best, but have a price afterwards. The comb verifier has no profile in the cache, so it cannot reach C2 until the queue is empty. In one pair of restarts on six nodes it was in use after 37 s without the options, and
+not after 85 s with them, when signatures took 14% of the core against 3%.
+
+The launcher therefore gives a node with history only **later C1 and later C2**. That pair was measured only on a busy machine, in six simultaneous restarts of two nodes of six, which exchanged their options each time.
+
+| | API listens | Ready |
+| --- | --- | --- |
+| None | 6.3, 6.7, 8.6, 7.9, 8.7, 7.0 | 13.0, 12.2, 22.5, 15.8, 21.0, 20.8 |
+| Later C1 and C2 | 5.0, 6.7, 6.4, 6.1, 6.4, 6.8 | 9.8, 12.9, 12.7, 13.4, 15.5, 25.4 |
+
+After the last restart, the comb verifier was in use after 51 s with the options and 53 s without. Nothing here was run on 600 nodes. New nodes keep their options.
+
+| Also tried | Result |
+| --- | --- |
+| C2 at nice 6, and no tier 3, for a rebuild of the index | 33, 39 and 45 s of CPU time, against 44, 48 and 57. Only a long replay repays C2, and a process cannot raise the priority again. |
+| The parity of the block log in a loop over bytes | 57 against 63 ms for 40 MB in C1's code, and 150 against 5 to 28 ms with both compilers |
+
+A warm node that replays after a pause has no large cost either. In the replay benchmark on a busy machine, the replica had 51% of the core, the policy 12%, the compilers 11%, the collector 8% and storage 7%.
+Five sixths of the replica's time were the execution and the commit of blocks.

@@ -75,7 +75,7 @@ class LauncherTest {
     assertTrue(readOutput(builder).contains("eager"));
 
     Files.write(segment, new byte[2 << 20]);
-    assertEquals("read intact\n", readOutput(builder));
+    assertEquals("read intact\ndelayed\n", readOutput(builder));
     builder.command().add("--data-dir=" + directory);
     assertTrue(readOutput(builder).contains("eager"));
   }
@@ -98,6 +98,7 @@ class LauncherTest {
                   -XX:AOTCache=* | -Dcirrane.trainedClasses=*) echo "read $(<"${argument#*=}")" ;;
                   *.classes) echo intact >"$argument" ;;
                   -XX:+AOTCompileEagerly) echo eager ;;
+                  -XX:Tier0InvokeNotifyFreqLog=*) echo delayed ;;
                 esac
               done
               """);
