@@ -19,7 +19,11 @@ A regulator could keep a live copy only with a member's help, and every reader l
 | | Runs |
 | --- | --- |
 | Copying 2 million entries on eight cores | 46,451; 65,149; 53,189 entries/s. The first had 24 s of CPU steal over its whole run. The target was 50,000. |
-| Copying 20 million, on three busy cores shared with the source | 21,781 entries/s; peak memory 1,350 MB, as at 2 million. Not run on eight. |
+| Copying 20 million, on three busy cores shared with the source | 21,781 entries/s; peak memory 1,350 MB, as at 2 million |
+| Copying 20 million, on eight cores of a busy machine, shared with the source and a build at the lowest priority | 27,358 entries/s, in one run, so the target is missed there. The indexes were complete when the copy ended. Not run on a quiet machine. |
+
+The executing thread limits the copy: it was busy for 82% of a sample of that run, 26 us per entry, while the mirror used 4.5 of the eight cores. In a profile at 2 million, 75% of that thread was the
+ledger's execution and 25% the commit. Untried: the audit's parallel collector, whose pauses readers would see.
 
 Four one-core nodes at 3,000/s, with ten one-core mirrors on the first node. The p99 is that of all proposals, in alternating runs of 15 s.
 
@@ -29,4 +33,21 @@ Four one-core nodes at 3,000/s, with ten one-core mirrors on the first node. The
 | Requests 300 ms apart under load (`6e906160`, on another machine) | 93.5; 96.0; 109.4 | 106.5; 125.3; 115.0 | 328 to 356; 1,001 |
 
 The target of a tenth is missed: the two warm pairs rose by 18% and 14%. The guess was that ten answers at each commit compete with the receipts, so that fewer, unsynchronized requests
-would help. They rose by 14%, 31% and 5%, so that was removed. The source was not profiled. Untried: encoding a segment once for all mirrors.
+would help. They rose by 14%, 31% and 5%, so that was removed.
+
+## Encoding a segment once
+
+The second guess was the work per answer: each of ten requests took a query thread and encoded the same blocks. `9013bd9c` kept one encoding of the newest blocks and answered from
+the request's thread; `17a17601` removed it. The script now keeps its sampler off the nodes' cores, warms up each load for 8 s, and has a control: nine mirrors follow the tenth, which
+loads the machine as much and the source a tenth as much. The first two rows alternated, each run on a new network, in the order none, ten, none, control.
+
+| Design | p99 before; with ten; after, ms | Rise over the mean of before and after | Control, ms | The source's CPU with ten; after |
+| --- | --- | --- | --- | --- |
+| An encoding per request (kept) | 95.6, 97.9, 96.1; 97.5, 89.2, 85.5; 93.1, 96.9, 82.1 | 2%; -3%; 11% | 101.9; 105.8; 92.8 | 72 to 81%; 52 to 59% |
+| One shared encoding | 90.1, 109.8, 80.4; 103.1, 110.6, 79.1; 88.7, 112.0, 93.3 | 29%; 21%; 23% | 103.3; 86.6; 97.0 | 79 to 83%; 53 to 58% |
+| The kept design, with the mirrors' data in memory, on another machine | 117.5, 128.8, 122.7; 122.7, 172.2, 97.2; 100.0, 161.0, 108.3; 97.4, 103.9, 93.4 | 7%; 57%; 55%; 9% | Not run | 76 to 92%; 52 to 74% |
+
+Sharing saved no visible CPU time and was worse in every run. The likely cause, not tested, is that the query threads' low priority lets receipts go first. A third guess was the mirrors' writes
+to the nodes' disk; without them the rise remained, though the first three of those four figures come from runs with 10 s of CPU steal. The control raised the p99 by 4 to 28% over the run before it, so
+one machine cannot separate the source's work from that of ten neighbors, and runs without mirrors differ by more than the tenth. The target is not shown to hold. Mirrors on other machines are untried.
+The head's age was 74 to 109 ms at the median, and at most 457 ms.

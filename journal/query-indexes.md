@@ -22,6 +22,7 @@ The indexes of 2 million entries are complete 18 to 21 s after their copy ends.
 | --- | --- |
 | 2 million entries, quiet machine, median of three in each of three runs | 2.4; 2.0; 2.1 |
 | 20 million, three busy cores | 2.2 |
+| 20 million, eight busy cores shared with the source: median; worst of three | 3.4; 3.6 |
 
 ## Key prefixes
 
@@ -39,4 +40,22 @@ The search was cheap, but each match decoded three blocks with every hash: its o
 | Before one proposal is decoded instead of its batch: a rare key; a rare member | 123, 110, 98; 87, 65, 68 | 20 million, busy cores, alternating |
 | After | 82, 84, 85; 80, 71, 58 | The same |
 
-The worst pages still take up to 204 ms, against a target of 100. What remains is the hash chain of the entry's block, which the format derives instead of storing.
+The worst pages still took 204 ms, against a target of 100. In a profile, 41% was to decode and hash all entries of the match's block, 18% to hash its body, and 15% to skip over proposals.
+Now a scattered match skips the body, decodes entries up to the end of its group of 32, and stops at its proposal. A second match in one block loads all of it, so no block is decoded more than twice.
+The three parts were not timed singly. On 2 million entries and eight busy cores, alternating, after 30 pages of warm-up; three sampled pages had equal checksums in both versions:
+
+| Median/worst of 30, ms | Before | After |
+| --- | --- | --- |
+| A rare member | 65/99; 68/86; 69/89 | 67/87; 62/84; 69/93 |
+| A rare key | 76/96; 75/100; 74/93 | 56/71; 56/83; 57/77 |
+| A rare prefix | 68/86; 71/98; 65/104 | 47/75; 50/66; 55/77 |
+
+The member's pages, which came first, gained nothing, for an unknown reason. The worst page of a warm-up took 229 to 511 ms before, and 232 to 367 after.
+
+| The same three filters on 20 million entries, after the change | Medians, ms | Worst |
+| --- | --- | --- |
+| Right after the copy, beside the source | 117; 254; 185 | 733 |
+| After a restart, three rounds of new pages, with 400 to 690 MB of disk reads each | 80 to 111 | 458; 129; 137 |
+| Each round again, from the page cache | 67 to 81 | 122; 91; 98 |
+
+So the target is missed for scattered matches in a new process or from the disk: a page reads up to 200 blocks in turn. Reading them in parallel, or an index of each entry's offset, is untried.
