@@ -49,5 +49,20 @@ loads the machine as much and the source a tenth as much. The first two rows alt
 
 Sharing saved no visible CPU time and was worse in every run. The likely cause, not tested, is that the query threads' low priority lets receipts go first. A third guess was the mirrors' writes
 to the nodes' disk; without them the rise remained, though the first three of those four figures come from runs with 10 s of CPU steal. The control raised the p99 by 4 to 28% over the run before it, so
-one machine cannot separate the source's work from that of ten neighbors, and runs without mirrors differ by more than the tenth. The target is not shown to hold. Mirrors on other machines are untried.
+one machine cannot separate the source's work from that of ten neighbors, and runs without mirrors differ by more than the tenth. Mirrors on other machines are untried.
 The head's age was 74 to 109 ms at the median, and at most 457 ms.
+
+## The source's threads
+
+To remove the neighbors, a script made the requests of ten mirrors from one core, and verified and stored nothing: about 27 answers of 43 KB per second each. On a busy machine, in alternating runs:
+
+| | Without followers | With ten |
+| --- | --- | --- |
+| p99, ms | 220; 211; 221 | 256; 266; 260 |
+| The source's core, % | 83; 78; 79 | 92; 90; 88 |
+| Its HTTP event loop | 8.9; 6.6; 7.7 | 12.4; 11.8; 11.0 |
+| Its request threads | About 2 at most | 4.3; 4.0; 3.7 |
+| Its query threads, which encode | About 2 at most | Below 3 |
+
+So the source's own work raises the p99 by 17 to 26% on a core that is already 80% busy, and the target is missed. That work is HTTP handling and socket writes more than encoding, which explains why
+sharing gained nothing. Untried: one stream of blocks per mirror, on an event loop of low priority.
