@@ -133,4 +133,4 @@ Two of them had lost little to other tenants, and spent a quarter of their core 
 
 ## The final code on 600 nodes
 
-The question: what are the figures of this release, and does the ledger recover from an overload?
+The question: what are the figures of this release with twelve generators, are the refusals in the pause gone, and does the ledger recover from an overload?

@@ -124,8 +124,8 @@ final class HttpTransport {
             result.completeExceptionally(future.cause());
           }
         });
-    // Only the event loop completes or cancels the result.
-    result.whenComplete(
+    // A thread that has run another stage of the result could run a synchronous one too.
+    result.whenCompleteAsync(
         (_, failure) -> {
           if (failure == null && idleChannels.size() < MAX_IDLE_CONNECTIONS_PER_NODE) {
             channel.pipeline().remove(timeoutHandler).remove(handler);
@@ -139,7 +139,8 @@ final class HttpTransport {
             idleChannels.forEach(Channel::close);
             idleChannels.clear();
           }
-        });
+        },
+        eventLoop);
     return result;
   }
 

@@ -34,6 +34,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -159,6 +160,42 @@ class ClientLimitsTest {
         TooLongFrameException.class,
         assertThrows(CompletionException.class, fetchResponse(limit + 1, isChunked)::join)
             .getCause());
+  }
+
+  /** Any thread that finishes a dependent stage of a future can run the future's other stages. */
+  @Test
+  void onlyTheEventLoopReturnsAConnectionToThePool() {
+    Set<InetSocketAddress> clientAddresses = ConcurrentHashMap.newKeySet();
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            clientAddresses.add(exchange.getRemoteAddress());
+            exchange.sendResponseHeaders(204, -1);
+          }
+        });
+    EventLoop eventLoop = context.selectEventLoop();
+    var transport = new HttpTransport(context, eventLoop);
+    Supplier<CompletableFuture<HttpTransport.Response>> send =
+        () -> transport.send(url, HttpTransport.Request.createGet("/"), TIMEOUT, () -> {});
+
+    CompletableFuture.supplyAsync(
+            () -> {
+              var first = send.get();
+              return first.thenCompose(
+                  response -> {
+                    // The event loop is blocked while another thread runs the remaining stages.
+                    CompletableFuture.runAsync(
+                            () -> first.complete(response), Thread.ofVirtual()::start)
+                        .join();
+                    return send.get();
+                  });
+            },
+            eventLoop)
+        .thenCompose(Function.identity())
+        .join();
+
+    assertEquals(2, clientAddresses.size(), "the first connection was pooled by another thread");
   }
 
   @Test
