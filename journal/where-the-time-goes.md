@@ -134,3 +134,47 @@ Two of them had lost little to other tenants, and spent a quarter of their core 
 ## The final code on 600 nodes
 
 The question: what are the figures of this release with twelve generators, are the refusals in the pause gone, and does the ledger recover from an overload?
+
+One run of `5987b8f9`, with six nodes on a machine. No outcome was wrong. Through the 3 minutes of `delayed`, `epoch-change` and `pause-delayed`, all 539,578 proposals got their receipts, where release 0.3.0 had collapsed.
+**The ledger did not recover from the overload** in the 20 s of normal load that followed it, and terms stayed short for about 20 s after that load had ended. [Performance](../docs/reference/performance.md) has each step's figures.
+
+The columns are as in the first table. "Return" is the 15 s after the three heaviest resumed; its request figures cover the whole step.
+
+| | `unanimous` | `independent` | `delayed` | Return | After the overload |
+| --- | --- | --- | --- | --- | --- |
+| **A request: typical; slowest 1%; limit** | **378; 486; 170** | **418; 580; 170** | **417; 649; 120** | **470; 4,897; 120** | **1,434; 19,963; 120** |
+| Between two blocks: p50; p99 | 80; 116 | 86; 133 | 107; 211 | 133; 311 | 273; 1,271 |
+| Changes of leader | 0 | 0 | 0 | 0 | 10 in 23 s |
+| Records per second | 62 | 6,827 | 3,187 | 2,266 | 1,104 |
+| The leader has the block | 57 | 62 | 76 | 71 | 87 |
+| Received: half; 90%; last | 75; 97; 131 | 81; 107; 183 | 113; 152; 421 | 133; 233; 1,355 | 139; 182; 336 |
+| Executed | 80; 104; 153 | 88; 115; 215 | 125; 173; 509 | 206; 315; 2,236 | 168; 221; 454 |
+| Verified (only nodes in time) | 87; 111; 170 | 92; 120; 195 | 128; 174; 306 | 210; 340; 683 | 175; 230; 346 |
+| Synced | 85; 108; 168 | 93; 120; 186 | 128; 174; 300 | 209; 338; 672 | 175; 231; 347 |
+| Notarized | 138; 150; 195 | 148; 163; 206 | 196; 215; 318 | 430; 497; 747 | 243; 259; 381 |
+| Committed | 184; 198; 247 | 195; 212; 275 | 253; 274; 522 | 584; 677; 9,926 | 304; 330; 513 |
+| **The long tail, from 90% to the last** | **49** | **63** | **248** | **9,249** | **183** |
+| A core's second, median; 90th percentile: computing | 414; 495 (limit 73) | 508; 611 | 631; 744 (limit 97) | 648; 761 | 502; 604 |
+| The kernel: sending, receiving and files | 104; 131 | 106; 132 | 97; 131 | 117; 157 | 91; 123 |
+| Waiting for the disk | 7; 12 | 6; 10 | Under 9 | Under 9 | Under 9 |
+| Lost to other tenants | 2; 39 | 2; 59 | 3; 45 | 3; 44 | 2; 34 |
+| Idle, waiting for the next block or certificate (median) | 465 | 368 | 247 | 211 | 388 |
+| Threads: replica; signatures; collector; policy | 260; 58; 8; 0 | 288; 106; 14; 3 | 367; 76; 41; 56 | 345; 65; 99; 49 | 276; 47; 63; 42 |
+
+The median node computed for longer than in the first run, but lost far less to other tenants. The two clusters had different machines, so their CPU times do not compare the builds.
+
+**Why the last ones were last.** Under prompt votes, the six slowest nodes of `unanimous` had each lost about 30% of their core to other tenants. Under delayed votes they had lost little, and needed 760 to 860 ms of
+computing a second for the median's work, so their processors were probably slower. After the pause the last were the three returning nodes, whose cores were full, and then nodes that sent the receipts of the
+38,522 waiting proposals: those spent 125 to 190 ms a second on receipts and 150 to 230 on collection.
+
+## What stands in the way
+
+The p99 is 2.9 times the limit under prompt votes and 5.4 times under delayed ones. The aim was twice.
+
+| Obstacle | The measurement | What would remove it |
+| --- | --- | --- |
+| A decision needs two blocks in turn | Of 368 ms, 99 pass before the opening block, 161 between it and the deciding one, and 106 until the commit. The cores are idle for almost half of the time. | Ballots before ordering, which changes the format and was not prototyped |
+| The leader's core sets the interval | It has a block 57 to 76 ms after its timestamp. Blocks every 50 ms [overran the slower followers](#with-a-shorter-interval-and-paced-late-records). | A lower fixed cost per block: at 7/s the median node still uses 0.31 of its core |
+| Little headroom under delayed votes | The median core is 75% busy, with [a flat profile](execution-cost.md#what-stands-in-the-way). At three times the peak, 3,762 proposals a second were decided. | Fewer records, so again the format |
+| A returning node replays at under three times the chain's pace | The three needed 20 to 23 s for a pause of 30 s, with 63% of the core in the replica | Trusting a certified tally instead of counting it again |
+| [Short terms after an overload](leader-terms.md) | Nodes objected to each leader within 2 s. Blocks came at 3 a second, while the median core was 39% idle. | Terms that outlast a backlog |
