@@ -17,12 +17,17 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.crypto.NativeSignatureScheme;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +39,7 @@ public final class PendingReads {
   private final RequestExecutor requests;
   private final Digest ledgerId;
 
-  /** An answer with the node that gave it. */
+  /** A list, with the nodes that gave all of its proposals. */
   public record ReportedList(AwaitingList list, Provenance provenance) {}
 
   PendingReads(CirraneClient client, RequestExecutor requests, Digest ledgerId) {
@@ -44,7 +49,8 @@ public final class PendingReads {
   }
 
   /**
-   * Asks all nodes, and returns the newest answer. {@code fromNumber} is 0 or a {@code nextFrom}.
+   * Asks all nodes, and returns every proposal that any of them lists, so that no node can hide
+   * one. Each honest answer follows a read barrier. {@code fromNumber} is 0 or a {@code nextFrom}.
    */
   public CompletableFuture<ReportedList> listAwaiting(
       String memberId,
@@ -69,28 +75,55 @@ public final class PendingReads {
                   list.nextFrom() == null
                       || (list.nextFrom() > fromNumber && !list.proposals().isEmpty()),
                   "next_from does not advance");
+              check(
+                  list.proposals().size() <= limit
+                      && list.proposals().stream().allMatch(item -> item.number() >= fromNumber),
+                  "the proposals are not those of the page");
               return Lists.transform(
                   list.proposals(), item -> checkId(item.proposal(), item.proposalId()));
             },
             timeout);
     return requests
         .pollNodes(query, timeout)
-        .thenApply(
-            replies -> {
-              AwaitingList newest =
-                  replies.selectNewest(Comparator.comparingLong(AwaitingList::height));
-              Set<URI> nodes =
-                  Maps.filterValues(
-                          replies.answersByNode(),
-                          list -> list.proposals().equals(newest.proposals()))
-                      .keySet();
-              return new ReportedList(
-                  newest,
-                  new Provenance(
-                      newest.height(),
-                      "which signed proposals await the member",
-                      List.copyOf(nodes)));
-            });
+        .thenApply(replies -> mergeLists(replies, fromNumber, limit));
+  }
+
+  /** The page ends where the first node's page ends, or after {@code limit} proposals. */
+  private static ReportedList mergeLists(
+      Replies<AwaitingList> replies, long fromNumber, int limit) {
+    Collection<AwaitingList> lists = replies.answersByNode().values();
+    if (lists.isEmpty()) {
+      throw replies.createRefusal();
+    }
+    Map<Digest, AwaitingList.Item> itemsById = new LinkedHashMap<>();
+    lists.stream()
+        .flatMap(list -> list.proposals().stream())
+        .sorted(Comparator.comparingLong(AwaitingList.Item::number))
+        .forEach(item -> itemsById.putIfAbsent(item.proposalId(), item));
+    // No proof covers a number, so several proposals can claim fromNumber. They share a page.
+    Stream<Long> excessNumbers =
+        itemsById.values().stream()
+            .skip(limit)
+            .map(item -> Math.max(item.number(), fromNumber + 1));
+    Long nextFrom =
+        Stream.concat(lists.stream().map(AwaitingList::nextFrom), excessNumbers)
+            .filter(Objects::nonNull)
+            .min(Comparator.naturalOrder())
+            .orElse(null);
+    itemsById.values().removeIf(item -> nextFrom != null && item.number() >= nextFrom);
+    Set<URI> nodes =
+        Maps.filterValues(
+                replies.answersByNode(),
+                list ->
+                    list.proposals().stream()
+                        .map(AwaitingList.Item::proposalId)
+                        .collect(Collectors.toSet())
+                        .containsAll(itemsById.keySet()))
+            .keySet();
+    long height = lists.stream().mapToLong(AwaitingList::height).min().orElseThrow();
+    return new ReportedList(
+        new AwaitingList(List.copyOf(itemsById.values()), nextFrom, null, height),
+        new Provenance(height, "which signed proposals await the member", List.copyOf(nodes)));
   }
 
   /** Returns the present. The deadlines that are already near follow it. */

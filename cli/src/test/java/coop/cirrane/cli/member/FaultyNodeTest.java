@@ -12,6 +12,7 @@ import coop.cirrane.cli.member.FaultyNode.Fault;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.ClientContext;
 import coop.cirrane.client.EntryQuery;
+import coop.cirrane.core.api.AwaitingList;
 import coop.cirrane.core.api.DryRunResult;
 import coop.cirrane.core.api.NotificationCursor;
 import coop.cirrane.core.ballot.Choice;
@@ -26,6 +27,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -512,18 +514,59 @@ class FaultyNodeTest {
     withdrawAtHonestNode(open);
   }
 
-  @Test
-  void aFalseAwaitingListNamesOnlyItsReporter() {
-    SignedProposal open = openProposal("hidden");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noClaimedHeightHidesAnAwaitingProposal(boolean claimsGreaterHeight) {
+    String key = "hidden-" + claimsGreaterHeight;
+    SignedProposal open = openProposal(key);
     faultyNode.editAnswers(
         "/v1/members/member-2/awaiting",
-        list -> list.put("height", Long.MAX_VALUE).putArray("proposals"));
-    JsonNode result = listAwaiting(joinUrls(), "open-hidden");
-    assertFalse(result.get("proved").booleanValue());
-    assertEquals(
-        List.of(faultyNode.getUrl().toString()),
-        result.get("reported_by").valueStream().map(JsonNode::asText).toList());
+        list ->
+            list.put(
+                    "height", claimsGreaterHeight ? Long.MAX_VALUE : list.get("height").longValue())
+                .putArray("proposals"));
+    for (String urls : List.of(joinUrls(), joinUrlsWithTwoFaultyNodes())) {
+      JsonNode result = listAwaiting(urls, "open-" + key);
+      assertEquals(List.of(open.id().toHex()), result.findValuesAsText("proposal_id"));
+      assertEquals(cluster.getUrl(1).toString(), result.at("/reported_by/0").asText());
+      assertTrue(result.get("height").longValue() < Long.MAX_VALUE);
+    }
     withdrawAtHonestNode(open);
+  }
+
+  @Test
+  void aFalseAwaitingProposalNamesOnlyItsReporterAndDisplacesNoOther() {
+    List<SignedProposal> open = List.of(openProposal("paged/1"), openProposal("paged/2"));
+    faultyNode.editAnswers(
+        "/v1/members/member-2/awaiting",
+        list ->
+            list.putNull("next_from")
+                .putArray("proposals")
+                .addPOJO(new AwaitingList.Item(decided.id(), decided, 0, 1)));
+    List<String> listedIds = new ArrayList<>();
+    for (String from = "0"; !from.equals("null"); ) {
+      JsonNode page =
+          runCommand(
+                  joinUrls(),
+                  "list",
+                  "--open",
+                  "--awaiting=member-2",
+                  "--limit=1",
+                  "--key-prefix=open-paged/",
+                  "--from=" + from)
+              .assertExitCode(0);
+      assertFalse(page.get("proved").booleanValue());
+      if (from.equals("0")) {
+        assertEquals(
+            List.of(faultyNode.getUrl().toString()),
+            page.get("reported_by").valueStream().map(JsonNode::asText).toList());
+      }
+      listedIds.addAll(page.findValuesAsText("proposal_id"));
+      from = page.get("next_from").asText();
+    }
+    listedIds.remove(decided.id().toHex());
+    assertEquals(open.stream().map(proposal -> proposal.id().toHex()).toList(), listedIds);
+    open.forEach(FaultyNodeTest::withdrawAtHonestNode);
   }
 
   private static void withdrawAtHonestNode(SignedProposal open) {
