@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.core.api.Provenance;
+import java.net.URI;
+import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /** Collects how far the answers of one command are proved, for its output. */
@@ -28,11 +30,19 @@ public final class Provenances {
 
   @CanIgnoreReturnValue
   public static ObjectNode addFields(ObjectNode report, Provenance provenance) {
-    report.put("height", provenance.height()).put("proved", provenance.isProved());
-    if (!provenance.isProved()) {
-      ArrayNode nodes = report.put("unproved", provenance.unproved()).putArray("reported_by");
-      provenance.reportedBy().forEach(node -> nodes.add(node.toString()));
-    }
+    report.put("height", provenance.height());
+    String unproved = provenance.unproved();
+    return unproved == null
+        ? report.put("proved", true)
+        : addUnproved(report, unproved, provenance.reportedBy());
+  }
+
+  /** Says that {@code unproved} rests on the reports of {@code nodeUrls}. */
+  @CanIgnoreReturnValue
+  public static ObjectNode addUnproved(
+      ObjectNode report, String unproved, Collection<URI> nodeUrls) {
+    ArrayNode nodes = report.put("proved", false).put("unproved", unproved).putArray("reported_by");
+    nodeUrls.forEach(node -> nodes.add(node.toString()));
     return report;
   }
 

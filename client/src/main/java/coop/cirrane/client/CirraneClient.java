@@ -59,10 +59,12 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -697,8 +699,25 @@ public final class CirraneClient implements AutoCloseable {
         new Query<>(
             HttpTransport.Request.createPost("/v1/instructions", body, false),
             Duration.ZERO,
-            bytes -> Json.parse(bytes, InstructionResults.class)),
+            bytes -> checkResults(Json.parse(bytes, InstructionResults.class), instructions)),
         timeout);
+  }
+
+  private static InstructionResults checkResults(
+      InstructionResults answer, List<VoteInstruction> instructions) {
+    check(
+        answer.results() != null
+            && answer.results().stream()
+                .allMatch(item -> item != null && item.status() != null && item.message() != null)
+            && answer.results().stream()
+                .map(InstructionResults.Item::proposalId)
+                .collect(Collectors.toSet())
+                .equals(
+                    instructions.stream()
+                        .map(VoteInstruction::proposalId)
+                        .collect(Collectors.toSet())),
+        "the results are not those of the submitted instructions");
+    return answer;
   }
 
   /**
@@ -707,14 +726,28 @@ public final class CirraneClient implements AutoCloseable {
    */
   public CompletableFuture<JsonNode> callOperatorRoute(
       String target, @Nullable Object body, String operatorToken, Duration timeout) {
+    return callOperatorRoute(target, body, operatorToken, timeout, _ -> {});
+  }
+
+  /**
+   * {@code onConnectFailure} runs on an I/O thread whenever no connection could be opened. The
+   * retries continue until the timeout, or until the caller completes the result.
+   */
+  public CompletableFuture<JsonNode> callOperatorRoute(
+      String target,
+      @Nullable Object body,
+      String operatorToken,
+      Duration timeout,
+      Consumer<ApiError> onConnectFailure) {
     distinctNodes.forEach(
         node -> Urls.checkConfidential("a URL that gets the operator token", node));
     return requests.execute(
         new Query<>(
-            new HttpTransport.Request(
-                target, body == null ? null : Json.toBytes(body), operatorToken, false),
-            Duration.ZERO,
-            bytes -> Json.parse(bytes, JsonNode.class)),
+                new HttpTransport.Request(
+                    target, body == null ? null : Json.toBytes(body), operatorToken, false),
+                Duration.ZERO,
+                bytes -> Json.parse(bytes, JsonNode.class))
+            .withConnectFailureListener(onConnectFailure),
         timeout);
   }
 

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param createPageCheck runs at the start of each attempt
  * @param demotesNode whether an answer is valid, but too short to keep its node preferred
  * @param onNodeError gets each error that a node has sent, and none of a proxy or a connection
+ * @param onConnectFailure gets the error of each attempt that could not open a connection
  */
 record Query<T>(
     Function<Duration, HttpTransport.Request> createRequest,
@@ -30,7 +31,8 @@ record Query<T>(
     RefusalRule refusalRule,
     Supplier<PageCheck<T>> createPageCheck,
     Predicate<T> demotesNode,
-    Consumer<ApiError> onNodeError) {
+    Consumer<ApiError> onNodeError,
+    Consumer<ApiError> onConnectFailure) {
   /** Continues the verification of a value with further pages from the node that sent it. */
   @FunctionalInterface
   interface PageCheck<T> {
@@ -50,6 +52,7 @@ record Query<T>(
         refusalRule,
         () -> (value, _) -> CompletableFuture.completedFuture(value),
         _ -> false,
+        _ -> {},
         _ -> {});
   }
 
@@ -60,7 +63,14 @@ record Query<T>(
 
   Query<T> withRefusalRule(RefusalRule newRule) {
     return new Query<>(
-        createRequest, serverWait, verifyBody, newRule, createPageCheck, demotesNode, onNodeError);
+        createRequest,
+        serverWait,
+        verifyBody,
+        newRule,
+        createPageCheck,
+        demotesNode,
+        onNodeError,
+        onConnectFailure);
   }
 
   Query<T> withPageCheck(Supplier<PageCheck<T>> newCreatePageCheck) {
@@ -71,7 +81,8 @@ record Query<T>(
         refusalRule,
         newCreatePageCheck,
         demotesNode,
-        onNodeError);
+        onNodeError,
+        onConnectFailure);
   }
 
   Query<T> withDemotion(Predicate<T> newDemotesNode) {
@@ -82,7 +93,8 @@ record Query<T>(
         refusalRule,
         createPageCheck,
         newDemotesNode,
-        onNodeError);
+        onNodeError,
+        onConnectFailure);
   }
 
   Query<T> withErrorListener(Consumer<ApiError> newOnNodeError) {
@@ -93,7 +105,20 @@ record Query<T>(
         refusalRule,
         createPageCheck,
         demotesNode,
-        newOnNodeError);
+        newOnNodeError,
+        onConnectFailure);
+  }
+
+  Query<T> withConnectFailureListener(Consumer<ApiError> newOnConnectFailure) {
+    return new Query<>(
+        createRequest,
+        serverWait,
+        verifyBody,
+        refusalRule,
+        createPageCheck,
+        demotesNode,
+        onNodeError,
+        newOnConnectFailure);
   }
 
   static Query<SubmissionResult> createSubmission(SignedProposal proposal) {

@@ -293,6 +293,7 @@ final class RequestExecutor {
           || cause instanceof UnknownHostException
           || cause instanceof NoRouteToHostException) {
         deliveries.recordUndelivered(node);
+        query.onConnectFailure().accept(error);
       }
       if (!(cause instanceof ApiException)) {
         unreachableNodes.add(node);

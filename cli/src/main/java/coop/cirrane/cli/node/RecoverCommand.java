@@ -58,10 +58,11 @@ public final class RecoverCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     checkArgument(consent == null || !isNewLedger, "--new-ledger and --force exclude each other");
-    OperatorOptions.Responses responses = operator.callAllNodes(RecoveryRoutes.PATH, createBody());
+    OperatorOptions.Responses<JsonNode> responses =
+        operator.callAllNodes(RecoveryRoutes.PATH, createBody());
     ObjectNode result = responses.createResult();
     ObjectNode nodes = result.putObject("nodes");
-    for (JsonNode answer : responses.answers()) {
+    for (JsonNode answer : responses.listAnswers()) {
       nodes.set(answer.path("node_id").asText(), answer);
       if (answer.has("max_tolerated_percent")) {
         result.put("warning", WARNING);

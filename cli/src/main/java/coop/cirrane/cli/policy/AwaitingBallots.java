@@ -21,8 +21,11 @@ final class AwaitingBallots {
 
   private AwaitingBallots() {}
 
-  /** Throws {@link IllegalArgumentException}, or removes the fields that only this check needs. */
-  static void verifyListing(JsonNode answer) {
+  /**
+   * Throws {@link IllegalArgumentException}, or returns {@code answer} without the fields that only
+   * this check needs.
+   */
+  static JsonNode verifyListing(JsonNode answer) {
     checkArgument(answer.isObject(), "the answer is not an object");
     if (answer.has("next_cursor")) {
       var _ = BallotCursor.parse(answer.path("next_cursor").asText());
@@ -44,6 +47,7 @@ final class AwaitingBallots {
           proposalId);
       ballot.remove(List.of("member_key", "nonce"));
     }
+    return answer;
   }
 
   private static Proposal parseProposal(ObjectNode ballot) {

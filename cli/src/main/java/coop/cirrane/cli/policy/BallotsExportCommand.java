@@ -1,5 +1,8 @@
 package coop.cirrane.cli.policy;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.CommandException;
@@ -16,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -52,15 +56,16 @@ final class BallotsExportCommand implements Callable<Integer> {
       VerifiedReceipt receipt = fetchReceipt(session, proposalId);
       Receipt selfContained = session.makeSelfContained(receipt, session.getRemainingTime());
       Set<VoteInstruction> instructions = new LinkedHashSet<>();
-      OperatorOptions.Responses responses =
-          operator.callAllNodes(
+      Digest ledgerId = session.getGenesis().ledgerId();
+      OperatorOptions.Responses<List<VoteInstruction>> responses =
+          operator.readAllNodes(
               session,
               BoardRoutes.LIST_PATH + proposalId,
-              null,
-              answer ->
-                  instructions.addAll(
-                      Json.parse(Json.toBytes(answer), Listing.class).instructions()));
-      ObjectNode result = responses.createResult();
+              answer -> parseInstructions(answer, ledgerId, proposalId));
+      responses.listAnswers().forEach(instructions::addAll);
+      ObjectNode result =
+          responses.createResult(
+              "that no instruction or late ballot is omitted, and that the signers are officers");
       if (instructions.isEmpty()) {
         output.printResult(
             result.put(
@@ -73,6 +78,20 @@ final class BallotsExportCommand implements Callable<Integer> {
       output.printResult(result);
       return responses.getExitCode(ExitCode.SUCCESS);
     }
+  }
+
+  private static List<VoteInstruction> parseInstructions(
+      JsonNode answer, Digest ledgerId, Digest proposalId) {
+    List<VoteInstruction> instructions =
+        Json.parse(Json.toBytes(answer), Listing.class).instructions();
+    checkArgument(
+        instructions != null && instructions.stream().allMatch(Objects::nonNull),
+        "instructions must be an array of objects");
+    instructions.forEach(
+        each ->
+            BoardVote.verifyInstruction(
+                each, ledgerId, instructions.getFirst().memberId(), proposalId));
+    return instructions;
   }
 
   private static VerifiedReceipt fetchReceipt(ClientSession session, Digest proposalId) {

@@ -5,11 +5,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.weights.DominanceOptions;
 import coop.cirrane.core.api.ApiLimits;
-import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.KeyChange;
@@ -73,21 +73,28 @@ final class BallotsListCommand implements Callable<Integer> {
     String cursorQuery = after == null ? "" : "&after=" + BallotCursor.parse(after);
     String typeQuery =
         type == null ? "" : "&type=" + URLEncoder.encode(type, StandardCharsets.UTF_8);
-    OperatorOptions.Responses responses =
-        operator.callAllNodes(
-            BallotRoutes.PATH + "?offset=" + offset + "&limit=" + limit + cursorQuery + typeQuery,
-            null,
-            AwaitingBallots::verifyListing);
+    try (ClientSession session = operator.openSession()) {
+      return printBallots(
+          session,
+          operator.readAllNodes(
+              session,
+              BallotRoutes.PATH + "?offset=" + offset + "&limit=" + limit + cursorQuery + typeQuery,
+              AwaitingBallots::verifyListing));
+    }
+  }
+
+  private int printBallots(ClientSession session, OperatorOptions.Responses<JsonNode> responses) {
     // Cursors are the same on all nodes. The page ends where the first node's page ends.
     Optional<BallotCursor> next =
-        responses.answers().stream()
+        responses.listAnswers().stream()
             .filter(answer -> answer.has("next_cursor"))
             .map(answer -> BallotCursor.parse(answer.path("next_cursor").asText()))
             .min(Comparator.naturalOrder());
-    ObjectNode result = responses.createResult();
+    ObjectNode result =
+        responses.createResult("which proposals await each node and why, and the current values");
     ArrayNode nodes = result.putArray("nodes");
     Map<String, ObjectNode> ballotsById = new LinkedHashMap<>();
-    for (JsonNode answer : responses.answers()) {
+    for (JsonNode answer : responses.listAnswers()) {
       for (JsonNode ballot : answer.path("ballots")) {
         if (offset == 0
             && next.isPresent()
@@ -107,7 +114,7 @@ final class BallotsListCommand implements Callable<Integer> {
       }
       nodes.add(((ObjectNode) answer).without(List.of("ballots", "next_cursor")));
     }
-    addDominanceWarnings(ballotsById.values());
+    addDominanceWarnings(session, ballotsById.values());
     next.ifPresent(cursor -> result.put("next_cursor", cursor.toString()));
     if (output.isJson()) {
       result.putArray("ballots").addAll(ballotsById.values());
@@ -140,8 +147,7 @@ final class BallotsListCommand implements Callable<Integer> {
     }
   }
 
-  private void addDominanceWarnings(Collection<ObjectNode> ballots) throws IOException {
-    Epoch epoch = null;
+  private static void addDominanceWarnings(ClientSession session, Collection<ObjectNode> ballots) {
     for (ObjectNode ballot : ballots) {
       List<KeyChange> changes =
           (ballot.has("changes") ? ballot.get("changes").valueStream() : Stream.of(ballot))
@@ -154,8 +160,8 @@ final class BallotsListCommand implements Callable<Integer> {
               .filter(change -> ProposalType.isGovernance(change.type(), RulesVersion.LATEST))
               .toList();
       if (!changes.isEmpty()) {
-        epoch = epoch == null ? operator.fetchCurrentEpoch() : epoch;
-        List<String> warnings = DominanceOptions.listWarnings(epoch.snapshot(), List.of(changes));
+        List<String> warnings =
+            DominanceOptions.listWarnings(session.getCurrentEpoch().snapshot(), List.of(changes));
         if (!warnings.isEmpty()) {
           ballot.put("warning", "if it passes, " + String.join("; ", warnings));
         }

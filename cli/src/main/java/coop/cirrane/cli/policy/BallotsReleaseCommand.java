@@ -2,10 +2,13 @@ package coop.cirrane.cli.policy;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.json.Json;
 import coop.cirrane.node.policy.BallotRoutes;
 import java.io.IOException;
 import java.util.List;
@@ -21,6 +24,8 @@ import picocli.CommandLine.Parameters;
         "Let the current policy judge ballots that are held for the operator or the board, at every given node. It can cast them at once; `policy diff` shows how.",
     footer = "%nExits with 1 if no node held any of the given proposals.")
 final class BallotsReleaseCommand implements Callable<Integer> {
+  private record Release(String nodeId, int releasedCount) {}
+
   @Mixin private Output output;
   @Mixin private OperatorOptions operator;
 
@@ -42,17 +47,29 @@ final class BallotsReleaseCommand implements Callable<Integer> {
     proposalIds.forEach(
         id ->
             body.withArrayProperty("proposal_ids").add(Digest.parseHex("PROPOSAL_ID", id).toHex()));
-    OperatorOptions.Responses responses = operator.callAllNodes(BallotRoutes.RELEASE_PATH, body);
-    ObjectNode result = responses.createResult();
-    result.putArray("nodes").addAll(responses.answers());
+    OperatorOptions.Responses<Release> responses;
+    try (ClientSession session = operator.openSession()) {
+      responses =
+          operator.postToAllNodes(
+              session, BallotRoutes.RELEASE_PATH, body, BallotsReleaseCommand::parseRelease);
+    }
+    ObjectNode result = responses.createResult("what each node has released");
+    result.set("nodes", Json.MAPPER.valueToTree(responses.listAnswers()));
     output.printResult(result);
     boolean hasReleased =
-        responses.answers().stream().anyMatch(answer -> answer.path("released_count").asInt() > 0);
+        responses.listAnswers().stream().anyMatch(answer -> answer.releasedCount() > 0);
     if (!hasReleased && responses.errors().isEmpty()) {
       output.printProgress(
           "cirrane: no such ballot is held at the given nodes; `ballots list` shows those of open proposals");
     }
     return responses.getExitCode(
         releasesAll || hasReleased ? ExitCode.SUCCESS : ExitCode.NEGATIVE_RESULT);
+  }
+
+  private static Release parseRelease(JsonNode answer) {
+    checkArgument(
+        answer.path("node_id").isTextual() && answer.path("released_count").isInt(),
+        "node_id or released_count is missing");
+    return new Release(answer.get("node_id").textValue(), answer.get("released_count").intValue());
   }
 }

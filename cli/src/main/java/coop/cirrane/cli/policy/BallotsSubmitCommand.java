@@ -1,11 +1,11 @@
 package coop.cirrane.cli.policy;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import coop.cirrane.cli.ClientSession;
-import coop.cirrane.cli.CommandException;
 import coop.cirrane.cli.ConnectionOptions;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
@@ -71,17 +71,16 @@ final class BallotsSubmitCommand implements Callable<Integer> {
             .forEach(item -> itemsById.put(item.proposalId(), item));
       }
       for (List<VoteInstruction> signed : instructionsById.values()) {
-        InstructionResults.Item item = itemsById.get(signed.getFirst().proposalId());
-        if (item == null) {
-          throw new CommandException(
-              ExitCode.UNAVAILABLE,
-              "the node's answer omits proposal " + signed.getFirst().proposalId());
-        }
+        InstructionResults.Item item =
+            requireNonNull(itemsById.get(signed.getFirst().proposalId()));
         ObjectNode row = report.withArrayProperty("results").addObject();
         exitCode = Math.max(exitCode, awaitBallots(session, signed.getFirst(), item, row));
       }
     }
-    output.printResult(report);
+    output.printResult(
+        report
+            .put("proved", false)
+            .put("unproved", "each status and message, and which signed ballots the chain holds"));
     return exitCode;
   }
 

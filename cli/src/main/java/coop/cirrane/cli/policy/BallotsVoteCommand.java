@@ -1,5 +1,6 @@
 package coop.cirrane.cli.policy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Comparators;
 import coop.cirrane.cli.ClientSession;
@@ -20,7 +21,7 @@ import picocli.CommandLine.Parameters;
     description =
         "Cast one vote on proposals at every given node, and wait until the ledger holds it. A vote cannot be changed. After the outcome and until the deadline, it is recorded as late.",
     footer =
-        "%nExits with 0 only if the ledger holds this choice of every given node. It is safe to repeat.")
+        "%nExits with 0 only if every given node reports that the ledger holds this choice of it. It is safe to repeat.")
 final class BallotsVoteCommand implements Callable<Integer> {
   private static final Duration INITIAL_POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration MAX_POLL_INTERVAL = Duration.ofSeconds(1);
@@ -47,7 +48,7 @@ final class BallotsVoteCommand implements Callable<Integer> {
             .distinct()
             .toList();
     VoteResults results = new VoteResults(choice);
-    OperatorOptions.Responses responses;
+    OperatorOptions.Responses<?> responses;
     try (ClientSession session = operator.openSession()) {
       responses = sendVotes(session, choice, ids, results);
       // A repeat reads the recorded choice, and stores the vote again if the node has lost it.
@@ -60,18 +61,23 @@ final class BallotsVoteCommand implements Callable<Integer> {
         responses = sendVotes(session, choice, results.listPendingIds(), results);
       }
     }
-    ObjectNode report = responses.createResult();
+    ObjectNode report =
+        responses.createResult(
+            "each node's result and recorded choice; `tally` verifies the ballots");
     report.putArray("results").addAll(results.listRows());
     results.listProblems().forEach(problem -> output.printProgress("cirrane: " + problem));
     output.printResult(report);
     return responses.getExitCode(results.getExitCode());
   }
 
-  private OperatorOptions.Responses sendVotes(
+  private OperatorOptions.Responses<?> sendVotes(
       ClientSession session, String choice, List<String> ids, VoteResults results) {
     ObjectNode body = Output.createObject().put("vote", choice);
     ids.forEach(body.putArray("proposal_ids")::add);
-    return operator.callAllNodes(
-        session, BallotRoutes.PATH, body, answer -> results.addAnswer(answer, ids));
+    OperatorOptions.Responses<JsonNode> responses =
+        operator.postToAllNodes(
+            session, BallotRoutes.PATH, body, answer -> VoteResults.checkAnswer(answer, ids));
+    responses.answersByNode().forEach(results::addAnswer);
+    return responses;
   }
 }

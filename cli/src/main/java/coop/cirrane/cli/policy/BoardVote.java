@@ -53,7 +53,8 @@ record BoardVote(int version, List<VoteInstruction> instructions, Receipt receip
           .put("value", change.value());
     }
     for (VoteInstruction instruction : instructions) {
-      verifyInstruction(instruction, verifier.genesis().ledgerId(), verified.proposalId());
+      verifyInstruction(
+          instruction, verifier.genesis().ledgerId(), memberId, verified.proposalId());
       ObjectNode row =
           report
               .withArrayProperty("instructions")
@@ -93,14 +94,14 @@ record BoardVote(int version, List<VoteInstruction> instructions, Receipt receip
   }
 
   @SuppressWarnings("UnusedException") // It has only a message.
-  private void verifyInstruction(VoteInstruction instruction, Digest ledgerId, Digest proposalId) {
+  static void verifyInstruction(
+      VoteInstruction instruction, Digest ledgerId, String memberId, Digest proposalId) {
     VerificationException.check(
         instruction.proposalId().equals(proposalId),
         "the instruction of officer %s is on another proposal than the receipt",
         instruction.officerId());
     try {
-      instruction.verify(
-          NativeSignatureScheme.INSTANCE, ledgerId, instructions.getFirst().memberId());
+      instruction.verify(NativeSignatureScheme.INSTANCE, ledgerId, memberId);
     } catch (ApiException e) {
       throw new VerificationException(e.getError().message());
     }

@@ -8,22 +8,24 @@ import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.ConnectionOptions;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
+import coop.cirrane.cli.Provenances;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.Urls;
-import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.receipt.VerificationException;
 import coop.cirrane.node.config.SecretFiles;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,8 +45,17 @@ public final class OperatorOptions {
 
   private final List<String> tokens = new ArrayList<>();
 
-  /** The answers and the errors, each in the order of the nodes. */
-  public record Responses(List<JsonNode> answers, Map<URI, ApiError> errors) {
+  /** The valid answers and the errors, each in the order of the nodes. */
+  public record Responses<T>(Map<URI, T> answersByNode, Map<URI, ApiError> errors) {
+    public Collection<T> listAnswers() {
+      return answersByNode.values();
+    }
+
+    /** Like {@link #createResult()}, and says that {@code unproved} rests on the nodes' reports. */
+    ObjectNode createResult(String unproved) {
+      return Provenances.addUnproved(createResult(), unproved, answersByNode.keySet());
+    }
+
     /** Returns a result object that lists the nodes that failed, if any did. */
     public ObjectNode createResult() {
       ObjectNode result = Output.createObject();
@@ -69,22 +80,11 @@ public final class OperatorOptions {
     }
   }
 
-  Epoch fetchCurrentEpoch() throws IOException {
-    try (ClientSession session = new ClientSession(connection)) {
-      return session.getCurrentEpoch();
-    }
-  }
-
-  /** Uses POST if there is a {@code body}. One node's failure does not affect the others. */
-  public Responses callAllNodes(String target, @Nullable JsonNode body) throws IOException {
-    return callAllNodes(target, body, _ -> {});
-  }
-
-  /** An {@link IllegalArgumentException} of {@code verifyAnswer} becomes that node's error. */
-  Responses callAllNodes(String target, @Nullable JsonNode body, Consumer<JsonNode> verifyAnswer)
+  /** Retries each node until the timeout, with POST if there is a {@code body}. */
+  public Responses<JsonNode> callAllNodes(String target, @Nullable JsonNode body)
       throws IOException {
     try (ClientSession session = openSession()) {
-      return callAllNodes(session, target, body, verifyAnswer);
+      return callAllNodes(session, target, body, true, Function.identity());
     }
   }
 
@@ -108,44 +108,75 @@ public final class OperatorOptions {
     return new ClientSession(connection);
   }
 
-  /** Requires a {@code session} of {@link #openSession}, and throws the node's error. */
-  JsonNode callOnlyNode(ClientSession session, String target, Object body) {
-    int nodeCount = connection.getNodeUrls().size();
-    checkArgument(nodeCount == 1, "--node must name one node, got %s", nodeCount);
-    return session.call(
-        (client, timeout) -> client.callOperatorRoute(target, body, tokens.getFirst(), timeout));
+  /** Throws {@link IllegalArgumentException} unless {@code --node} names exactly one node. */
+  URI getOnlyNode() {
+    List<URI> nodeUrls = connection.getNodeUrls();
+    checkArgument(nodeUrls.size() == 1, "--node must name one node, got %s", nodeUrls.size());
+    return nodeUrls.getFirst();
   }
 
-  /** Requires a {@code session} of {@link #openSession}. */
-  Responses callAllNodes(
+  /**
+   * Posts {@code body} to every node, and retries each until the timeout. One node's failure does
+   * not affect the others.
+   *
+   * @param session one of {@link #openSession}
+   * @param parseAnswer runs concurrently. Its {@link IllegalArgumentException} or {@link
+   *     VerificationException} becomes that node's error.
+   */
+  <T> Responses<T> postToAllNodes(
+      ClientSession session, String target, Object body, Function<JsonNode, T> parseAnswer) {
+    return callAllNodes(session, target, body, true, parseAnswer);
+  }
+
+  /**
+   * Like {@link #postToAllNodes}, with GET. Once one node has given a valid answer, a node that
+   * accepts no connection is not retried.
+   */
+  <T> Responses<T> readAllNodes(
+      ClientSession session, String target, Function<JsonNode, T> parseAnswer) {
+    return callAllNodes(session, target, null, false, parseAnswer);
+  }
+
+  private <T> Responses<T> callAllNodes(
       ClientSession session,
       String target,
-      @Nullable JsonNode body,
-      Consumer<JsonNode> verifyAnswer) {
+      @Nullable Object body,
+      boolean awaitsStoppedNodes,
+      Function<JsonNode, T> parseAnswer) {
     List<URI> nodeUrls = connection.getNodeUrls();
     List<CirraneClient> clients = nodeUrls.stream().map(session::createClient).toList();
-    List<CompletableFuture<JsonNode>> calls = new ArrayList<>();
+    CompletableFuture<T> firstAnswer = new CompletableFuture<>();
+    List<CompletableFuture<T>> answers = new ArrayList<>();
     for (int index = 0; index < clients.size(); index++) {
-      calls.add(
+      CompletableFuture<ApiError> connectFailure = new CompletableFuture<>();
+      CompletableFuture<JsonNode> call =
           clients
               .get(index)
               .callOperatorRoute(
-                  target, body, tokens.get(index % tokens.size()), session.getRemainingTime()));
+                  target,
+                  body,
+                  tokens.get(index % tokens.size()),
+                  session.getRemainingTime(),
+                  connectFailure::complete);
+      if (!awaitsStoppedNodes) {
+        var _ =
+            connectFailure.thenAcceptBoth(
+                firstAnswer, (error, _) -> call.completeExceptionally(new ApiException(error)));
+      }
+      answers.add(call.thenApplyAsync(parseAnswer));
+      var _ = answers.getLast().thenAccept(firstAnswer::complete);
     }
-    var responses = new Responses(new ArrayList<>(), new LinkedHashMap<>());
-    for (int index = 0; index < calls.size(); index++) {
+    var responses = new Responses<T>(new LinkedHashMap<>(), new LinkedHashMap<>());
+    for (int index = 0; index < answers.size(); index++) {
+      URI url = nodeUrls.get(index);
       try {
-        JsonNode answer = ClientSession.await(calls.get(index));
-        verifyAnswer.accept(answer);
-        responses.answers().add(answer);
-      } catch (IllegalArgumentException e) {
+        responses.answersByNode().put(url, ClientSession.await(answers.get(index)));
+      } catch (IllegalArgumentException | VerificationException e) {
         responses
             .errors()
-            .put(
-                nodeUrls.get(index),
-                new ApiError(ErrorCode.UNAVAILABLE, "invalid answer: " + e.getMessage()));
+            .put(url, new ApiError(ErrorCode.UNAVAILABLE, "invalid answer: " + e.getMessage()));
       } catch (ApiException e) {
-        responses.errors().put(nodeUrls.get(index), e.getError());
+        responses.errors().put(url, e.getError());
       } finally {
         clients.get(index).close();
       }

@@ -1,14 +1,22 @@
 package coop.cirrane.cli.policy;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
+import coop.cirrane.cli.Provenances;
+import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.PolicyDiff;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.node.policy.PolicyDiffRoute;
 import coop.cirrane.node.policy.rules.PolicyFile;
 import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -45,14 +53,12 @@ final class PolicyDiffCommand implements Callable<Integer> {
     String policy = Files.readString(policyFile);
     List<PolicyDiff.Group> groups = new ArrayList<>();
     List<PolicyDiff.Change> changes = new ArrayList<>();
+    URI nodeUrl = operator.getOnlyNode();
     PolicyDiff page;
     try (ClientSession session = operator.openSession()) {
       var request = new PolicyDiff.Request(policy, 0, recentCount);
       while (true) {
-        page =
-            Json.parse(
-                Json.toBytes(operator.callOnlyNode(session, PolicyDiffRoute.PATH, request)),
-                PolicyDiff.class);
+        page = fetchPage(session, request);
         groups.addAll(page.groups());
         changes.addAll(page.changes());
         // The changes that a reload would apply come first.
@@ -84,7 +90,43 @@ final class PolicyDiffCommand implements Callable<Integer> {
             .filter(group -> !group.vote().equals(group.newVote()))
             .mapToLong(PolicyDiff.Group::count)
             .sum());
-    output.printResult(result);
+    output.printResult(
+        Provenances.addUnproved(
+            result, "the policy in force, the proposals and the votes on them", List.of(nodeUrl)));
     return page.unknownTypes().isEmpty() ? ExitCode.SUCCESS : ExitCode.NEGATIVE_RESULT;
+  }
+
+  private PolicyDiff fetchPage(ClientSession session, PolicyDiff.Request request) {
+    OperatorOptions.Responses<PolicyDiff> responses =
+        operator.postToAllNodes(
+            session, PolicyDiffRoute.PATH, request, answer -> parsePage(answer, request));
+    if (!responses.errors().isEmpty()) {
+      throw new ApiException(responses.errors().values().iterator().next());
+    }
+    return responses.listAnswers().iterator().next();
+  }
+
+  private static PolicyDiff parsePage(JsonNode answer, PolicyDiff.Request request) {
+    PolicyDiff page = Json.parse(Json.toBytes(answer), PolicyDiff.class);
+    checkArgument(
+        Digest.hash(request.policy().getBytes(StandardCharsets.UTF_8)).equals(page.newPolicyHash()),
+        "new_policy_hash is not that of the given file");
+    checkArgument(
+        page.unknownTypes() != null
+            && page.groups() != null
+            && page.changes() != null
+            && page.groups().stream()
+                .allMatch(
+                    group ->
+                        group != null
+                            && group.ballot() != null
+                            && group.type() != null
+                            && group.vote() != null)
+            && page.changes().stream()
+                .allMatch(change -> change != null && change.ballot() != null),
+        "unknown_types, groups or changes is incomplete");
+    checkArgument(
+        page.nextFrom() == null || page.nextFrom() > request.from(), "next_from does not advance");
+    return page;
   }
 }

@@ -8,6 +8,7 @@ import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.node.policy.ManualVoting.Result;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -46,10 +47,23 @@ final class VoteResults {
   }
 
   /** Throws {@link IllegalArgumentException} unless {@code answer} covers {@code proposalIds}. */
-  void addAnswer(JsonNode answer, List<String> proposalIds) {
+  static JsonNode checkAnswer(JsonNode answer, List<String> proposalIds) {
     checkArgument(
-        answer.path("results").findValuesAsText("proposal_id").equals(proposalIds),
+        answer
+            .path("results")
+            .valueStream()
+            .map(item -> item.path("proposal_id").asText())
+            .toList()
+            .equals(proposalIds),
         "the results are not those of the given proposals");
+    checkArgument(
+        answer.path("results").valueStream().allMatch(item -> item.has("recorded_choice")),
+        "the node's release does not report recorded_choice; check the vote with `tally`");
+    return answer;
+  }
+
+  /** The URL identifies the node, because a faulty one can give the {@code node_id} of another. */
+  void addAnswer(URI nodeUrl, JsonNode answer) {
     for (JsonNode item : answer.path("results")) {
       NodeVote vote =
           new NodeVote(
@@ -57,11 +71,8 @@ final class VoteResults {
               item.path("proposal_id").asText(),
               item.path("result").asText(),
               item.path("recorded_choice").textValue());
-      votesByKey.merge(vote.nodeId + " " + vote.proposalId, vote, VoteResults::mergeRepeat);
+      votesByKey.merge(nodeUrl + " " + vote.proposalId, vote, VoteResults::mergeRepeat);
     }
-    checkArgument(
-        answer.path("results").valueStream().allMatch(item -> item.has("recorded_choice")),
-        "the node's release does not report recorded_choice; check the vote with `tally`");
   }
 
   /** A repeat of a late vote is `accepted`, so the first result stays. */
