@@ -298,7 +298,7 @@ Most of these describe a bug and its fix. Those on sheets, ballot sets, late rec
   [unconfirmed-lists](unconfirmed-lists.md), [unproved-lists](unproved-lists.md)
 - **Verifiers:** [head-option](head-option.md), [long-epoch-chain](long-epoch-chain.md), [page-lacks-signature-check](page-lacks-signature-check.md),
   [unrelated-file-verdict](unrelated-file-verdict.md), [verifier-json-bidirectional](verifier-json-bidirectional.md)
-- **Clients:** [client-backlog-drains-slowly](client-backlog-drains-slowly.md), [client-failover-gaps](client-failover-gaps.md), [connection-pool-race](connection-pool-race.md), [refusals-in-a-slow-period](refusals-in-a-slow-period.md),
+- **Clients:** [client-backlog-drains-slowly](client-backlog-drains-slowly.md), [client-failover-gaps](client-failover-gaps.md), [connection-pool-race](connection-pool-race.md), [operator-commands](operator-commands.md), [refusals-in-a-slow-period](refusals-in-a-slow-period.md),
   [deadline-waives-confirmation](deadline-waives-confirmation.md), [dispatcher-large-response](dispatcher-large-response.md), [dispatcher-locks](dispatcher-locks.md),
   [dispatcher-polling](dispatcher-polling.md), [epoch-chain-refetched](epoch-chain-refetched.md), [failover-burst-refused](failover-burst-refused.md),
   [rate-limited-polling](rate-limited-polling.md), [slow-download](slow-download.md), [stale-idle-connections](stale-idle-connections.md),
