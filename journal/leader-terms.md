@@ -104,6 +104,49 @@ Not built: a preference for the central region, which would save about 20 ms twi
 - **A node that jumped ahead by a notarization** took itself for the leader, by the plain draw, and nullified. It now waits for a block of the term.
 - **Ending a contested term by time alone** put its end into the last 8 views at 45 ms per block. The simulated gap was 85 to 113 ms, against at most 80.
 
+## Objections after an overload
+
+On 600 nodes with delayed votes, 20 s at 9,000 proposals a second were followed by 30 s at 3,000, in which the ledger did not recover. Terms lasted 1.5 to 2 s, up to 550 nodes objected to each, and a
+handover took 660 ms. There were 3 blocks and 1,100 records a second, against the usual 9 and 3,200, while the followers were 39% idle.
+
+A backlog was recognized only by commits that came 400 ms after their blocks' times. Here the new leader was the bottleneck: its blocks were far apart, and the idle followers committed each in 300 ms. So
+nodes objected after 1.25 s, over inputs that the leader had inherited, and no leader stayed long enough to warm up.
+
+Two nodes had logged nearly every block. Replaying their commit times, with every block taken as large, gives the share of the time in which they saw a backlog:
+
+| Lateness of a leader's first block counts from | Delayed votes, steady | Overload | After the overload |
+| --- | --- | --- | --- |
+| Its own time | 0; 16% | 78; 80% | 17; 49% |
+| Its parent's time | 0; 16% | 88; 89% | 96; 100% |
+
+The simulator shows the loop with 16 nodes at 40% of a core, 1,400 proposals a second, and three times that for 4 s. It needs a model of cold code: a new leader starts at 60% of its speed, and reaches all of
+it in 4 s. That model is a guess. Without it, the old rule recovered in 3 s. With cores at 20 to 25%, 600 to 700 a second were already an overload. A first `OverloadRecoveryTest`, with 1 s of load before the
+overload and no supermajority proposals, also passed under the old rule, so the loop needs a cluster near its capacity.
+
+| Rule | From 8 to 16 s after the overload: changes of leader | Blocks a second | With a warm-up of 7 s, 2 seeds |
+| --- | --- | --- | --- |
+| Old, 3 seeds | 4, 5, 5 | 5.4, 5.6, 5.0 | Not run |
+| The first block's lateness counts from its parent, 2 seeds | 0, 0; 1 and 2 in the 8 s before | 16, 15 | No recovery: each term ends when the 5 s run out |
+| **Overdue inputs also renew a backlog**, 3 seeds | 0, 0, 0; none in the 8 s before | 16.8, 17.5, 16.4 | 16 blocks a second after 13 s. One seed then lost its term of 13 s to objections, and fell back to 4 to 10 |
+
+With a warm-up of 12 s neither new rule recovered in 32 s. The seconds before the overload have the same figures under all three rules. Both new rules only select the bounds of a backlog, which a faulty leader
+could already feign. The price is that a leader that omits an input after a late change under load keeps its term for 5 s without feigning anything.
+
+The first `aBacklogLastsWhileInputsAreOverdue` dropped a proposal for 3.5 s and failed under both rules: the resends back off, so it waited over 5 s, and the objection was right.
+
+| Other option | Why not, by reasoning |
+| --- | --- |
+| A node sees a backlog if its own input was overdue when the term began | One objection ends a term, and a node whose inputs were younger would still object. All nodes see the gap in the chain |
+| Every block's lateness counts from its parent | The steady state has 110 ms between blocks, which would bring it much closer to the 400 ms |
+| Inherited inputs do not count at all | A faulty leader could omit them for its whole cycle |
+
+Two limits slow the drain while blocks are rare. Neither was changed, since that needs a run on 600 nodes:
+
+- **Records.** Blocks held about 400, far below the 1,024 prompt ones that are allowed. The packer's 60 ms per block is the likely limit. By reading, a node's window of unrecorded records is no limit, since
+  waiting choices share the next record.
+- **Proposals.** The [opening window](fair-admission.md) does not grow at a few blocks a second, so a block opens 426 proposals, as the simulated ones did. 3,000 a second then need 7 blocks a second. A leader that does not reach
+  that in 5 s still has proposals of that age, and loses its term.
+
 ## A finalization that the successor lacks
 
 In seed 12000902 a term reached its time limit in the last 8 views. A faulty node completed a finalization of one of them, and sent it to all nodes but the successor. They nullified the void window, in which

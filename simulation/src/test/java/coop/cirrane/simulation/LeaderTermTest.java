@@ -51,6 +51,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LeaderTermTest extends ClusterTest {
   private static final int BLOCK_INTERVAL_MS = 45;
 
+  /** The node that accepts the proposals of {@link #submitLargeProposalsUntil}. */
+  private SimulatedNode loadedNode;
+
   /** The values make each block too large for a part of the block interval. */
   private void submitUntil(BooleanSupplier isDone) {
     for (int count = 0; !isDone.getAsBoolean(); count++) {
@@ -614,6 +617,87 @@ class LeaderTermTest extends ClusterTest {
 
     long delayMs = cluster.getWallTimeMs() - startMs;
     assertTrue(delayMs > 5_000 && delayMs < 6_000, "the proposal took " + delayMs + " ms");
+  }
+
+  @ParameterizedTest(name = "isChangeLate={0}")
+  @CsvSource({"false, 1250, 2200", "true, 5000, 6000"})
+  void onlyALateChangeOfLeaderStartsABacklog(boolean isChangeLate, int minDelayMs, int maxDelayMs) {
+    SimulatedNode node = changeLeaderUnderLoad(isChangeLate, () -> true);
+    SignedProposal omitted =
+        client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME);
+    long startMs = cluster.getWallTimeMs();
+
+    node.execute(replica -> replica.submitProposal(omitted));
+
+    submitLargeProposalsUntil(() -> client.findOutcome(omitted).isPresent());
+    long delayMs = cluster.getWallTimeMs() - startMs;
+    assertTrue(
+        delayMs > minDelayMs && delayMs < maxDelayMs, "the proposal took " + delayMs + " ms");
+  }
+
+  @Test
+  void aBacklogLastsWhileInputsAreOverdue() {
+    boolean[] isDropped = {true};
+    SimulatedNode node = changeLeaderUnderLoad(true, () -> isDropped[0]);
+    SimulatedNode leader = cluster.getLeader();
+
+    // Each arrives with its second resend, after 3.3 s, so the last is overdue beyond the first 5
+    // s.
+    for (int count = 0; count < 2; count++) {
+      SignedProposal delayed =
+          client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME);
+      long healMs = cluster.getWallTimeMs() + 2_000;
+      isDropped[0] = true;
+      node.execute(replica -> replica.submitProposal(delayed));
+      submitLargeProposalsUntil(() -> cluster.getWallTimeMs() >= healMs);
+      isDropped[0] = false;
+      submitLargeProposalsUntil(() -> client.findOutcome(delayed).isPresent());
+    }
+
+    assertEquals(leader, cluster.getLeader());
+  }
+
+  /**
+   * Replaces the leader of large blocks, after a timeout if {@code isLate}. Returns a node whose
+   * submissions to the successor are dropped while {@code isDropped} holds.
+   */
+  private SimulatedNode changeLeaderUnderLoad(boolean isLate, BooleanSupplier isDropped) {
+    start(createOptions(1, 9));
+    rotateUntilSuccessorDiffers();
+    SimulatedNode leader = cluster.getLeader();
+    SimulatedNode successor = getSuccessor();
+    List<SimulatedNode> others =
+        getFollowers().stream().filter(other -> !other.equals(successor)).toList();
+    SimulatedNode node = others.getFirst();
+    loadedNode = others.getLast();
+    long changeMs = cluster.getWallTimeMs() + 500;
+    submitLargeProposalsUntil(() -> cluster.getWallTimeMs() >= changeMs);
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, receiver, message) ->
+                !(sender.equals(node)
+                    && receiver.equals(successor)
+                    && message instanceof Message.InputSubmission
+                    && isDropped.getAsBoolean()));
+    if (isLate) {
+      leader.pause();
+      cluster.advanceTime(Duration.ofMillis(400));
+    } else {
+      leader.execute(Replica::yieldLeadership);
+    }
+    submitLargeProposalsUntil(() -> cluster.getLeader().equals(successor));
+    return node;
+  }
+
+  private void submitLargeProposalsUntil(BooleanSupplier isDone) {
+    for (int count = 0; !isDone.getAsBoolean(); count++) {
+      assertTrue(count < 700, "the condition does not hold after 7 s");
+      SignedProposal large =
+          client.createProposal(ProposalType.DISPATCH_RULE, "key", "1".repeat(16_000), LIFETIME);
+      loadedNode.execute(replica -> replica.submitProposal(large));
+      cluster.advanceTime(Duration.ofMillis(10));
+    }
   }
 
   @Test

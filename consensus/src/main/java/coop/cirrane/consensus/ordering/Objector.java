@@ -216,6 +216,9 @@ public final class Objector {
     // A change of leader adds to a backlog, so each successor would get an objection in turn.
     if (availability.hasBacklog()) {
       Optional<Inputs> slow = findInputBefore(endMs - delayMs);
+      if (slow.isPresent()) {
+        availability.renewBacklog();
+      }
       if (addSlowTime(slow.isPresent())) {
         return slow;
       }

@@ -45,6 +45,11 @@ public final class Availability {
     return backlog.hasBacklog();
   }
 
+  /** Takes an overdue input of this node in a backlog, which shows that it has not drained. */
+  public void renewBacklog() {
+    backlog.renewBacklog();
+  }
+
   /** Returns why other nodes would lead better, although this one still can. */
   public Optional<String> findHandoverReason() {
     if (context.delays.isOftenStalled()) {

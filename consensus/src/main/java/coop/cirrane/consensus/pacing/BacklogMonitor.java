@@ -3,6 +3,8 @@ package coop.cirrane.consensus.pacing;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockHeader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Notices that large blocks are committed late. A change of leader adds to such a backlog, so this
@@ -14,6 +16,7 @@ public final class BacklogMonitor {
   private final ReplicaContext replica;
   private double meanByteCount;
   private long backlogMs = ReplicaContext.NEVER_MS;
+  private @Nullable BlockHeader parent;
 
   public BacklogMonitor(ReplicaContext replica) {
     this.replica = replica;
@@ -21,10 +24,25 @@ public final class BacklogMonitor {
 
   public void onCommitted(Block block) {
     meanByteCount += (block.getBodyByteCount() - meanByteCount) / Tuning.AVERAGED_STEP_COUNT;
-    long ageMs = replica.host().getWallTimeMs() - block.header().timestampMs();
-    if (ageMs >= replica.config().viewTimeoutMs() && meanByteCount >= MIN_MEAN_BLOCK_BYTES) {
+    long ageMs = replica.host().getWallTimeMs() - getWaitStartMs(block.header());
+    parent = block.header();
+    if (ageMs >= replica.config().viewTimeoutMs()) {
+      renewBacklog();
+    }
+  }
+
+  /** Has no effect unless the recent blocks are large. */
+  void renewBacklog() {
+    if (meanByteCount >= MIN_MEAN_BLOCK_BYTES) {
       backlogMs = replica.getNowMs();
     }
+  }
+
+  /** A new leader inherits the inputs that have waited since its predecessor's last block. */
+  private long getWaitStartMs(BlockHeader header) {
+    return parent != null && parent.leaderIndex() != header.leaderIndex()
+        ? parent.timestampMs()
+        : header.timestampMs();
   }
 
   public boolean hasBacklog() {
