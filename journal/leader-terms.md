@@ -106,7 +106,7 @@ Not built: a preference for the central region, which would save about 20 ms twi
 
 ## Objections after an overload
 
-On 600 nodes with delayed votes, 20 s at 9,000 proposals a second were followed by 30 s at 3,000, in which the ledger did not recover. Terms lasted 1.5 to 2 s, up to 550 nodes objected to each, and a
+On 600 nodes with delayed votes, 20 s at 9,000 proposals a second were followed by 20 s at 3,000, in which the ledger did not recover. Terms lasted 1.5 to 2 s, up to 550 nodes objected to each, and a
 handover took 660 ms. There were 3 blocks and 1,100 records a second, against the usual 9 and 3,200, while the followers were 39% idle.
 
 A backlog was recognized only by commits that came 400 ms after their blocks' times. Here the new leader was the bottleneck: its blocks were far apart, and the idle followers committed each in 300 ms. So

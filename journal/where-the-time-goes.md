@@ -131,7 +131,7 @@ One run of `6beb7201`, with seven nodes on each of 145 machines and no webhooks.
 The further nodes add about 30 ms, most of it in collecting the votes. Under unanimous votes 1,500 records a second missed their aggregate, against 90 on 600 nodes; we did not find out why. Three light nodes stayed 3 to 19 s behind.
 Two of them had lost little to other tenants, and spent a quarter of their core in the first-tier compiler for the first minute of load.
 
-## The final code on 600 nodes
+## The release candidate on 600 nodes
 
 The question: what are the figures of this release with twelve generators, are the refusals in the pause gone, and does the ledger recover from an overload?
 
@@ -177,4 +177,4 @@ The p99 is 2.9 times the limit under prompt votes and 5.4 times under delayed on
 | The leader's core sets the interval | It has a block 57 to 76 ms after its timestamp. Blocks every 50 ms [overran the slower followers](#with-a-shorter-interval-and-paced-late-records). | A lower fixed cost per block: at 7/s the median node still uses 0.31 of its core |
 | Little headroom under delayed votes | The median core is 75% busy, with [a flat profile](execution-cost.md#what-stands-in-the-way). At three times the peak, 3,762 proposals a second were decided. | Fewer records, so again the format |
 | A returning node replays at under three times the chain's pace | The three needed 20 to 23 s for a pause of 30 s, with 63% of the core in the replica | Trusting a certified tally instead of counting it again |
-| [Short terms after an overload](leader-terms.md) | Nodes objected to each leader within 2 s. Blocks came at 3 a second, while the median core was 39% idle. | Terms that outlast a backlog |
+| [Short terms after an overload](leader-terms.md) | Nodes objected to each leader within 2 s. Blocks came at 3 a second, while the median core was 39% idle. | Terms that outlast a backlog. [A first step](leader-terms.md#objections-after-an-overload) followed this run. |
