@@ -171,3 +171,33 @@ The first four were in one build, so they are attributed by the tests' messages.
 
 By their names and journal entries, the bugs that were listed for this release each have a test, except two: the wording of the promises, and a requeue in `SetSigner`, which is deleted. Most test bodies were not read.
 `consensus` has 24,645 lines, against a target below 19,004.
+
+### The final code
+
+The code was frozen at `192f6967`. Four later commits change product code: `5987b8f9`, `0d257402` and `2d9be055` the client and the operator's commands, and `9cedfdd0` the detection of a backlog.
+Only the fresh clone has the first three, and only the new expected-failure test ran with the fourth.
+
+The 48 nodes had the machine nearly to themselves. The other checks ran side by side, at a load average of 100 to 210 and with almost no idle core, which was more than intended.
+
+| Check | Commit | Result |
+| --- | --- | --- |
+| `every_ballot`, 48 nodes, with the command above | `192f6967` | Passed: 41,423 submissions, 15 epochs, 4 offenses, 1,822,568 recorded ballots, and none missing without a reason. 143 manual votes were lost with a disk. |
+| All 21 scenarios | `192f6967` | 20 passed, and no history has a violation. **`heaviest_paused` failed** (8). |
+| 20,000 seeds from 14000000 | `192f6967` | **One failed**: 14012903, with `PROPOSAL_DELAY` (9) |
+| The 81 reproductions | `192f6967` | 65 passed. The same 12 fail in their set-up, and **four more** (10). |
+| `bin/upgrade-test --rounds 2 --seed 3` from `12e01976` | `192f6967` | Passed. The other 22 orders and `--pruned` were not run. |
+| The fuzzers at three times their length | `192f6967` | **One failed**: `StorageFuzzTest.decodesOnlyCanonicalManifests` (11) |
+| The vectors | `192f6967` | Hash to G1 and the Merkle proofs passed. The Wycheproof file was not available. |
+| `.ci/run`, with `spec/check` | `192f6967` | All Java tests and all 152 cases of the model passed |
+| A fresh clone: `bin/cirrane demo` and `bin/package`; the archive elsewhere, with 8 nodes at 3,000/s under delayed votes for 40 s | `b02f8e0f` | Passed: 119,681 of 119,681 receipts verified, and no wrong outcome |
+| The list of promises | `192f6967` | Every test that it names exists. **Two statements claimed too much** (12). |
+
+8. No proposal passed in the first 5 s of the pause, and the longest gap between commits was 10.9 s. The load average was 198, the logs have 16 declines for a lack of CPU time, and windows reached their time limit before the pause too.
+   One control run, unchanged and without other scenarios beside it, passed. That suggests overload, but does not prove it.
+9. A proposal was not open after 2.5 s. A faulty node completed the nullification of a faulty leader's view. The honest successor ignored that node for an earlier invalid signature, and got the certificate 394 ms after two honest nodes with 29% of the weight.
+   These nullified its first view just before its block arrived. That view then had neither a notarization nor a third of the weight in valid nullify votes, so the window lasted until its time limit, and none of its blocks was committed.
+   `RandomScenarioTest.knownIssueALateNullificationStallsTheSuccessorsWindow` runs the seed.
+10. Two expect a new policy to decide a ballot that awaited the operator, and the rollback under a slow clock fails in its set-up, as in (7). On the chain of 530 large epochs, `head` and `value` exited with 3:
+    their head was 34 and 36 s old when they checked its age, against a maximum of 30 s. Two of the 65 first lacked `nft` or an npm package, and passed with it. The last 46 starts had `CIRRANE_EAGER_COMPILATION=false`, to save CPU time.
+11. It failed so at `a1c4c32f` too. A manifest of version 1 is read on purpose and written as version 3, while the test expects the same first byte. The test is wrong, and was not changed. At its default length it passes.
+12. A faulty leader's delay omitted the backlog that it can feign, and a successor's window had no exception for the void window. Both now name them. The cause in (9) is a further exception.
