@@ -147,6 +147,22 @@ class HttpPosterTest {
   }
 
   @Test
+  void aRefusedResendDoesNotClaimThatNothingWasSent() throws IOException {
+    var first = post();
+    CompletableFuture<HttpPoster.Response> second;
+    try (Socket socket = server.accept()) {
+      answerRequest(socket, OK);
+      assertEquals(200, first.join().status());
+      second = post();
+      answerRequest(socket, "");
+      server.close();
+    }
+    Throwable cause = assertThrows(CompletionException.class, second::join).getCause();
+    assertEquals(IOException.class, cause.getClass(), cause.toString());
+    assertTrue(cause.getMessage().contains("a new one failed"), cause.toString());
+  }
+
+  @Test
   void reusesAConnectionAndReplacesOneThatTheServerCloses() throws IOException {
     var first = post();
     CompletableFuture<HttpPoster.Response> second;
