@@ -201,3 +201,21 @@ The 48 nodes had the machine nearly to themselves. The other checks ran side by 
     their head was 34 and 36 s old when they checked its age, against a maximum of 30 s. Two of the 65 first lacked `nft` or an npm package, and passed with it. The last 46 starts had `CIRRANE_EAGER_COMPILATION=false`, to save CPU time.
 11. It failed so at `a1c4c32f` too. A manifest of version 1 is read on purpose and written as version 3, while the test expects the same first byte. The test is wrong, and was not changed. At its default length it passes.
 12. A faulty leader's delay omitted the backlog that it can feign, and a successor's window had no exception for the void window. Both now name them. The cause in (9) is a further exception.
+
+### After the change to backlog detection
+
+Another model that wrote none of the code ran these on `f227d9bc`, which has all four later commits. The 48 nodes started after the full CI run and the seeds had ended.
+
+| Check | Commit | Result |
+| --- | --- | --- |
+| 20,000 seeds from 15000000 | `f227d9bc` | **One failed**: 15010864, with `LOST_WINDOW` (13) |
+| Seed 15010864 | `192f6967` | **Failed** with the same message |
+| `every_ballot`, 48 nodes, with the command above | `f227d9bc` | **Failed** with one violation of `no_lost_ballots` (14), and no other: 55,897 submissions, 19 epochs, 4 offenses, 2,418,973 recorded ballots. 221 manual votes were lost with a disk. The longest gap between commits was 17.0 s. |
+
+No other scenario ran on this commit, for lack of time.
+
+13. An honest node lacked the finalization of a renewal view, and proposed in the window after the void one. The faulty twins, which had that finalization, proposed there too. The window was nullified, and the honest node's next block was committed 107 ms after its first proposal.
+    `knownIssueASuccessorThatLearnsOfAVoidWindowLateProposesInIt` has the same missing finalization, but tests only a proposal in the void window itself.
+14. One proposal expired without the ballots of two nodes that voted throughout. It was submitted during a partition and had its receipt after 10.6 s, but it opened only 946 ms before its deadline.
+    The check of expiries measures its margin from the submission. The check of each ballot measures it from the opening, and reported no ballot missing without a reason.
+    That suggests an error of the checker, but why the proposal opened late was not established. The checker was not changed, and the run was not repeated.
