@@ -219,3 +219,15 @@ No other scenario ran on this commit, for lack of time.
 14. One proposal expired without the ballots of two nodes that voted throughout. It was submitted during a partition and had its receipt after 10.6 s, but it opened only 946 ms before its deadline.
     The check of expiries measures its margin from the submission. The check of each ballot measures it from the opening, and reported no ballot missing without a reason.
     That suggests an error of the checker, but why the proposal opened late was not established. The checker was not changed, and the run was not repeated.
+    One of its member's three nodes could send nothing from 0.5 s before the submission until 8 s later, and the proposal opened about 1.5 s after that ended. The history does not say which node received it.
+
+Last, 22 one-core nodes ran `8e12d03f` alone on the machine, once, at 3,000 delayed proposals a second. None of 374,852 proposals failed. Bold figures miss their limit.
+
+| Step | p99, ms | Other |
+| --- | --- | --- |
+| No fault | 232 | |
+| Weight changes | 253 | |
+| The three heaviest pause for 30 s | **2,663** | The waiting proposals needed **11.0 s** after it |
+| The heaviest then restarts | 244 | Ready after **27.5 s** |
+
+Under rules version 3, one such run had 616 ms in the pause and a restart of 19.2 s. [Restarts without an earlier pause](restart-time.md) took 10 s before `6863cd14` changed the compiler's options. Neither difference was traced.
