@@ -221,13 +221,14 @@ No other scenario ran on this commit, for lack of time.
     That suggests an error of the checker, but why the proposal opened late was not established. The checker was not changed, and the run was not repeated.
     One of its member's three nodes could send nothing from 0.5 s before the submission until 8 s later, and the proposal opened about 1.5 s after that ended. The history does not say which node received it.
 
-Last, 22 one-core nodes ran `8e12d03f` alone on the machine, once, at 3,000 delayed proposals a second. None of 374,852 proposals failed. Bold figures miss their limit.
+Last, 22 one-core nodes ran `8e12d03f` at 3,000 delayed proposals a second. The first run turned out to have 17 idle nodes of an aborted test beside it, which used about half a core, so a second ran alone.
+No proposal failed in either. Bold figures miss their limit.
 
-| Step | p99, ms | Other |
+| Step | p99, ms: first; second run | Other |
 | --- | --- | --- |
-| No fault | 232 | |
-| Weight changes | 253 | |
-| The three heaviest pause for 30 s | **2,663** | The waiting proposals needed **11.0 s** after it |
-| The heaviest then restarts | 244 | Ready after **27.5 s** |
+| No fault | 232; 200 | |
+| Weight changes | 253; 259 | |
+| The three heaviest pause for 30 s | **2,663; 968** | The waiting proposals needed **11.0; 11.6 s** after it |
+| The heaviest then restarts | 244; 257 | Ready after **27.5; 14.5 s** |
 
 Under rules version 3, one such run had 616 ms in the pause and a restart of 19.2 s. [Restarts without an earlier pause](restart-time.md) took 10 s before `6863cd14` changed the compiler's options. Neither difference was traced.
