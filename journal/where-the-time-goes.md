@@ -178,3 +178,7 @@ The p99 is 2.9 times the limit under prompt votes and 5.4 times under delayed on
 | Little headroom under delayed votes | The median core is 75% busy, with [a flat profile](execution-cost.md#what-stands-in-the-way). At three times the peak, 3,762 proposals a second were decided. | Fewer records, so again the format |
 | A returning node replays at under three times the chain's pace | The three needed 20 to 23 s for a pause of 30 s, with 63% of the core in the replica | Trusting a certified tally instead of counting it again |
 | [Short terms after an overload](leader-terms.md) | Nodes objected to each leader within 2 s. Blocks came at 3 a second, while the median core was 39% idle. | Terms that outlast a backlog. [A first step](leader-terms.md#objections-after-an-overload) followed this run. |
+
+## After the change to backlog detection
+
+The question: do terms now outlast an overload on 600 nodes, and what do the real leader and followers compute meanwhile? The simulator only guesses at a cold leader, and one machine has neither the 600 senders nor their delays.
