@@ -64,7 +64,6 @@ final class EmulatedCluster {
   private final ReplayStatistics statistics;
   private final ScheduledExecutorService thread;
   private final Ledger ledger;
-  private final EmulatedVoters voters;
   private final InputPool pool;
   private final Deque<SentBlock> unnotarizedBlocks = new ArrayDeque<>();
   private final Deque<SentBlock> unfinalizedBlocks = new ArrayDeque<>();
@@ -76,6 +75,7 @@ final class EmulatedCluster {
   private final List<Certificate> justification = new ArrayList<>();
 
   final EmulatedPeers peers;
+  final EmulatedVoters voters;
   private BlockAssembler assembler;
   private Epoch epoch;
   private Schedule schedule;

@@ -21,6 +21,7 @@ import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.testbed.votes.DelayedPattern;
 import coop.cirrane.testbed.votes.DevnetPolicy;
 import coop.cirrane.testbed.votes.VotePattern;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -51,6 +52,11 @@ final class EmulatedVoters {
 
   private static final int MIN_RECORD_INTERVAL_MS = 40;
   private static final int MAX_WORDS_PER_RECORD = 600;
+
+  static final int PAUSED_VOTER_COUNT = 3;
+
+  /** A voter that returns replays the chain this many times faster than it grew. */
+  private static final int REPLAY_SPEEDUP = 7;
 
   /** {@code blsSignature} is null unless equal records can form an aggregate. */
   record PendingRecord(RangeRecord record, BlsSignature blsSignature) {}
@@ -84,7 +90,10 @@ final class EmulatedVoters {
   private final Map<Integer, VoterState> voters = new LinkedHashMap<>();
   private final NavigableMap<Long, Anchor> anchorsByFirstNumber = new TreeMap<>();
   private final SplittableRandom random = new SplittableRandom(1);
+  private final NavigableMap<Long, Long> lastWordIndexesByTimeMs = new TreeMap<>();
   private long tick = System.currentTimeMillis() / TICK_MS;
+  private long pauseMs;
+  private long resumeMs;
 
   /** {@code onRecords} runs on {@code thread}, when the records reach the leader. */
   EmulatedVoters(
@@ -140,8 +149,32 @@ final class EmulatedVoters {
         TimeUnit.MILLISECONDS);
   }
 
+  /** Withholds the single records of the heaviest voters for {@code duration}. Thread-safe. */
+  void pauseHeaviest(Duration duration) {
+    thread.execute(
+        () -> {
+          pauseMs = System.currentTimeMillis();
+          resumeMs = pauseMs + duration.toMillis();
+        });
+  }
+
+  /** Returns the index of the last word that {@code voter} can sign. */
+  private long getLastWordIndex(VoterState voter, long nowMs) {
+    if (voter.index >= PAUSED_VOTER_COUNT || resumeMs == 0) {
+      return Long.MAX_VALUE;
+    }
+    return nowMs < resumeMs
+        ? -1
+        : lastWordIndexesByTimeMs
+            .floorEntry(pauseMs + REPLAY_SPEEDUP * (nowMs - resumeMs))
+            .getValue();
+  }
+
   private void drawChoices(Block block) {
     long firstNumber = block.header().extension().orElseThrow().firstProposalNumber();
+    lastWordIndexesByTimeMs.put(
+        block.header().timestampMs(),
+        ChoiceWords.getWordIndex(firstNumber + block.header().batchSize() - 1));
     Anchor anchor = new Anchor(block.header().height(), block.hash());
     anchorsByFirstNumber.put(firstNumber, anchor);
     List<SignedProposal> proposals = block.listProposals();
@@ -239,12 +272,13 @@ final class EmulatedVoters {
     }
     List<PendingRecord> records = new ArrayList<>();
     for (VoterState voter : voters.values()) {
-      if (!voter.dueWords.isEmpty()
+      NavigableMap<Long, Long> words = voter.dueWords.headMap(getLastWordIndex(voter, nowMs), true);
+      if (!words.isEmpty()
           && voter.unrecordedCount < voter.windowSize
           && nowMs >= voter.nextSigningMs) {
         RangeChoices.Builder builder = new RangeChoices.Builder();
-        for (int count = 0; count < MAX_WORDS_PER_RECORD && !voter.dueWords.isEmpty(); count++) {
-          Map.Entry<Long, Long> word = voter.dueWords.pollFirstEntry();
+        for (int count = 0; count < MAX_WORDS_PER_RECORD && !words.isEmpty(); count++) {
+          Map.Entry<Long, Long> word = words.pollFirstEntry();
           checkState(builder.tryAddWord(word.getKey(), word.getValue()), "the record is too large");
         }
         RangeChoices choices = builder.build();

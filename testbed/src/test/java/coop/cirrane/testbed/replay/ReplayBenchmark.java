@@ -153,6 +153,10 @@ public final class ReplayBenchmark {
         waitForSeconds(options.pauseSeconds);
         node.sendSignal("CONT");
       }
+      if (options.heaviestPauseSeconds > 0) {
+        cluster.voters.pauseHeaviest(Duration.ofSeconds(options.heaviestPauseSeconds));
+        waitForSeconds(options.heaviestPauseSeconds);
+      }
       node.startMeasurement();
     }
     statistics.reset();
@@ -222,13 +226,20 @@ public final class ReplayBenchmark {
     ReferenceProposals source =
         new ReferenceProposals(network.genesis, options.votes, options.seed);
     SplittableRandom random = new SplittableRandom(options.seed + 1);
+    ReplayClient client =
+        options.clientRate > 0 ? new ReplayClient(network, source, statistics) : null;
     long startMs = System.currentTimeMillis();
     double[] nextArrivalMs = {startMs};
     thread.scheduleAtFixedRate(
         () -> {
           List<SignedProposal> proposals = new ArrayList<>();
           for (long nowMs = System.currentTimeMillis(); nextArrivalMs[0] <= nowMs; ) {
-            proposals.add(network.signProposal(source.drawProposal()));
+            SignedProposal proposal = network.signProposal(source.drawProposal());
+            if (random.nextInt(options.rate) < options.clientRate) {
+              client.submitProposal(proposal);
+            } else {
+              proposals.add(proposal);
+            }
             // The rate rises during the first two thirds of the warm-up.
             double factor = Math.min(1, 0.2 + 1.2e-3 * (nowMs - startMs) / options.warmupSeconds);
             nextArrivalMs[0] += random.nextExponential() * 1e3 / (factor * options.rate);

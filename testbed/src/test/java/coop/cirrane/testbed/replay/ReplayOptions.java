@@ -60,6 +60,14 @@ final class ReplayOptions {
   @Option(names = "--pause-s", description = "Pause the node, and measure from its resumption.")
   int pauseSeconds = 0;
 
+  @Option(
+      names = "--pause-heaviest-s",
+      description = "Withhold the three heaviest voters' ballots, and measure from their return.")
+  int heaviestPauseSeconds = 0;
+
+  @Option(names = "--client-rate", description = "The part of --rate that goes to the node's API.")
+  int clientRate = 0;
+
   @Option(names = "--restart", description = "Kill the node, and measure from its start.")
   boolean restarts;
 
