@@ -1,9 +1,13 @@
 package coop.cirrane.node.storage;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.core.block.Head;
-import coop.cirrane.core.codec.CodecAssertions;
+import coop.cirrane.core.codec.ByteReader;
+import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.codec.Fuzzer;
 import coop.cirrane.core.codec.RandomValues;
 import coop.cirrane.node.storage.segment.SegmentFile;
@@ -18,19 +22,49 @@ import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StorageFuzzTest {
   private final Random random = new Random(1);
   private final RandomValues values = new RandomValues(random);
 
-  @Test
-  void decodesOnlyCanonicalManifests() {
+  /** Earlier versions have the same layout, and are written as the current one. */
+  @ParameterizedTest(name = "version={0}")
+  @ValueSource(bytes = {Manifest.FORMAT_VERSION, 2, 1})
+  void decodesOnlyManifestsThatAreCanonicalAfterTheirVersion(byte version) {
     Head head = values.nextHead();
     Manifest manifest =
         Manifest.createEmpty(values.nextDigest())
             .withTip(head.header(), Optional.of(head))
             .withGap(new Manifest.Position(1, 1), new Manifest.Position(2, 2));
-    CodecAssertions.assertMutationsAreRejectedOrCanonical(manifest, Manifest::read, random, 2_000);
+    byte[] original = withVersion(manifest.encode(), version);
+    assertEquals(manifest, ByteReader.decode(original, Manifest::read));
+
+    Fuzzer.fuzzBinary(
+        original,
+        random,
+        2_000,
+        input -> {
+          byte[] encoded = ByteReader.decode(input, Manifest::read).encode();
+          assertTrue(input[0] >= 1 && input[0] <= Manifest.FORMAT_VERSION, "version " + input[0]);
+          assertArrayEquals(withVersion(input, Manifest.FORMAT_VERSION), encoded);
+        });
+  }
+
+  @Test
+  void refusesEveryOtherManifestVersion() {
+    byte[] original = Manifest.createEmpty(values.nextDigest()).encode();
+    for (int version = Manifest.FORMAT_VERSION + 1; version <= 256; version++) {
+      byte[] input = withVersion(original, version); // 256 is version 0.
+      assertThrows(DecodingException.class, () -> ByteReader.decode(input, Manifest::read));
+    }
+  }
+
+  private static byte[] withVersion(byte[] encodedManifest, int version) {
+    byte[] bytes = encodedManifest.clone();
+    bytes[0] = (byte) version;
+    return bytes;
   }
 
   @Test
