@@ -322,7 +322,7 @@ Most of these describe a bug and its fix. Those on sheets, ballot sets, late rec
   [explorer-key-mixes-two-states](explorer-key-mixes-two-states.md), [explorer-lists](explorer-lists.md), [explorer-misaligned-values](explorer-misaligned-values.md),
   [explorer-proved-reads](explorer-proved-reads.md), [explorer-rounded-chart](explorer-rounded-chart.md), [explorer-spaces-and-escapes](explorer-spaces-and-escapes.md)
 - **Monitoring and deployment:** [alerts-for-replayed-events](alerts-for-replayed-events.md), [ballots-alert-after-deadline](ballots-alert-after-deadline.md),
-  [blocked-log](blocked-log.md), [deployment](deployment.md), [peer-health](peer-health.md), [ready-while-behind](ready-while-behind.md),
+  [blocked-log](blocked-log.md), [blocked-receiver](blocked-receiver.md), [deployment](deployment.md), [peer-health](peer-health.md), [ready-while-behind](ready-while-behind.md),
   [ready-without-quorum](ready-without-quorum.md), [shutdown-reports-failure](shutdown-reports-failure.md)
 - **Tests:** [emulator-jvm-crashes](emulator-jvm-crashes.md), [explorer-test-race](explorer-test-race.md), [failed-segment-sync](failed-segment-sync.md),
   [fast-sync-scenario](fast-sync-scenario.md), [heaviest-paused-under-load](heaviest-paused-under-load.md), [intermittent-tests](intermittent-tests.md),

@@ -220,6 +220,7 @@ No other scenario ran on this commit, for lack of time.
     The check of expiries measures its margin from the submission. The check of each ballot measures it from the opening, and reported no ballot missing without a reason.
     That suggests an error of the checker, but why the proposal opened late was not established. The checker was not changed, and the run was not repeated.
     One of its member's three nodes could send nothing from 0.5 s before the submission until 8 s later, and the proposal opened about 1.5 s after that ended. The history does not say which node received it.
+    It was later [reproduced, as a defect of the product](blocked-receiver.md).
 
 Last, 22 one-core nodes ran `8e12d03f` at 3,000 delayed proposals a second. The first run turned out to have 17 idle nodes of an aborted test beside it, which used about half a core, so a second ran alone.
 No proposal failed in either. Bold figures miss their limit.

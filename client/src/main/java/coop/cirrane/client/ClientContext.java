@@ -6,6 +6,7 @@ import com.google.common.net.HostAndPort;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.TransitionPages;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.crypto.NativeSignatureScheme;
@@ -32,6 +33,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,7 @@ public final class ClientContext implements AutoCloseable {
   private final AtomicLong verifiedLedgerSize = new AtomicLong();
 
   private volatile Freshness freshness = Freshness.DEFAULT;
+  private volatile BiConsumer<Digest, URI> deliveryListener = (_, _) -> {};
 
   /** Uses one I/O thread and one verifier thread. */
   public ClientContext(Genesis genesis) {
@@ -104,6 +107,18 @@ public final class ClientContext implements AutoCloseable {
   /** Applies to the later calls of all clients of this context. */
   public void setFreshness(Freshness newFreshness) {
     freshness = newFreshness;
+  }
+
+  /**
+   * The listener gets the ID of a proposal and the node's URL whenever a client sends one over a
+   * stream. It runs on an I/O thread, and must not block.
+   */
+  public void setDeliveryListener(BiConsumer<Digest, URI> listener) {
+    deliveryListener = listener;
+  }
+
+  void reportDelivery(Digest proposalId, URI node) {
+    deliveryListener.accept(proposalId, node);
   }
 
   /** Returns the clock of all timeouts. */

@@ -167,6 +167,7 @@ final class StreamPool implements StreamConnection.Listener {
       connection.enqueueSubscribe(pending.id);
     } else {
       pending.deliveries.recordSent(connection.getNode());
+      context.reportDelivery(pending.id, connection.getNode());
       connection.enqueueProposal(pending.proposal);
     }
     scheduleFlush(connection);

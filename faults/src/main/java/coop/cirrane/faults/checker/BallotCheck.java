@@ -120,8 +120,7 @@ final class BallotCheck {
     if (ExpectedChoices.isLongLived(proposal, ledger.items.getLast().entry().timestampMs())) {
       return Status.LOST;
     }
-    if (proposal.deadlineMs() - ballots.openedMs()
-        < 1_000L * ExpiryCheck.getMarginSeconds(proposal)) {
+    if (ExpiryCheck.isWithinMargin(proposal, proposal.deadlineMs() - ballots.openedMs())) {
       return Status.SHORT_DEADLINE;
     }
     boolean hasVotedThroughout =

@@ -26,6 +26,9 @@ import java.util.stream.IntStream;
  * Checks that no expiry hides a lost ballot. A node is known to vote in a second if a proposal was
  * submitted in it and decided with the node's ballot by the end of the next one. A node that votes
  * in every second from before a proposal's submission until its expiry must have a ballot on it.
+ *
+ * <p>The margin counts from the submission, so a late opening is a violation too. Only {@link
+ * ReceiverFaults} shortens it, and only for a proposal that opened within the margin.
  */
 final class ExpiryCheck {
   /** The margin that docs/reference/ledger.md promises to a ballot while no leader is faulty. */
@@ -43,7 +46,11 @@ final class ExpiryCheck {
         && decision.outcome() == Outcome.EXPIRED;
   }
 
-  static int getMarginSeconds(Proposal proposal) {
+  static boolean isWithinMargin(Proposal proposal, long openDurationMs) {
+    return openDurationMs < 1_000L * getMarginSeconds(proposal);
+  }
+
+  private static int getMarginSeconds(Proposal proposal) {
     return ExpectedChoices.isDelayed(proposal)
         ? MIN_DELAYED_LIFETIME_SECONDS
         : MIN_LIFETIME_SECONDS;
@@ -79,10 +86,23 @@ final class ExpiryCheck {
         });
     Set<String> faultyIds = history.computeFaultyIds();
     var expectedChoices = new ExpectedChoices(ledger.genesis);
+    var receiverFaults = new ReceiverFaults(history);
+    Map<Digest, Long> openedMsById = new HashMap<>();
+    history
+        .listEvents(Event.RecordedBallots.class)
+        .forEach(ballots -> openedMsById.put(ballots.proposalId(), ballots.openedMs()));
     expiries.forEach(
         (decided, lifetime) -> {
+          Digest id = decided.proposalId();
           Proposal proposal = getProposal(decided, ledger);
-          if (lifetime.lastSecond - lifetime.firstSecond < getMarginSeconds(proposal)) {
+          long openDurationMs = proposal.deadlineMs() - openedMsById.getOrDefault(id, 0L);
+          long excusedNs =
+              isWithinMargin(proposal, openDurationMs)
+                  ? receiverFaults.computeExcusedDelayNs(id)
+                  : 0;
+          long startSecond =
+              TimeUnit.NANOSECONDS.toSeconds(requireNonNull(submitTimesNs.get(id)) + excusedNs);
+          if (lifetime.lastSecond - startSecond < getMarginSeconds(proposal)) {
             return;
           }
           Set<String> missingIds =
@@ -102,9 +122,11 @@ final class ExpiryCheck {
           violations.check(
               missingIds.isEmpty(),
               Promise.NO_LOST_BALLOTS,
-              "%s expired without the ballots of %s, which voted throughout",
+              "%s expired without the ballots of %s, which voted throughout. It was open for %s ms, and faults of its receiving nodes explain %s ms before that",
               decided,
-              missingIds);
+              missingIds,
+              openDurationMs,
+              TimeUnit.NANOSECONDS.toMillis(excusedNs));
         });
   }
 

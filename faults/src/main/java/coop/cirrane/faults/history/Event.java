@@ -32,6 +32,9 @@ public sealed interface Event {
   /** A proposal that was handed to a client, which retries it until it has an outcome. */
   record Submission(long startNs, Digest proposalId, String type, String key) implements Event {}
 
+  /** A client sent a proposal to a node, for the first time or again. */
+  record Delivery(long timeNs, Digest proposalId, String nodeId) implements Event {}
+
   /** A request with its answer. {@code nodeId} is empty if the client chose the nodes. */
   record Reply(long startNs, long endNs, String nodeId, Answer answer) implements Event {}
 
@@ -53,6 +56,9 @@ public sealed interface Event {
 
   /** An interval throughout which a node was stopped or paused. */
   record Outage(long startNs, long endNs, String nodeId) implements Event {}
+
+  /** An interval throughout which a partition held a node's traffic, in one or both directions. */
+  record Isolation(long startNs, long endNs, String nodeId) implements Event {}
 
   /**
    * The node's disk was wiped or rolled back, so it may choose again on the proposals open then.

@@ -23,6 +23,7 @@ import coop.cirrane.node.config.MemberKey;
 import coop.cirrane.testbed.devnet.Devnet;
 import coop.cirrane.testbed.devnet.DevnetNode;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -39,6 +40,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /** Submits proposals through the product's client, and records their receipts. Thread-safe. */
 public final class Submitter implements AutoCloseable {
@@ -71,6 +73,13 @@ public final class Submitter implements AutoCloseable {
     this.history = history;
     Genesis genesis = context.getVerifier().genesis();
     ledgerId = genesis.ledgerId();
+    Map<URI, String> nodeIdsByUrl =
+        nodes.stream().collect(Collectors.toMap(DevnetNode::apiUrl, DevnetNode::nodeId));
+    context.setDeliveryListener(
+        (proposalId, url) ->
+            history.append(
+                new Event.Delivery(
+                    history.getTimeNs(), proposalId, requireNonNull(nodeIdsByUrl.get(url)))));
     for (MemberInfo member : genesis.snapshot().members()) {
       keys.add(MemberKey.read(devnet.getMemberKeyFile(member.memberId())));
       List<DevnetNode> preferred = new ArrayList<>(nodes);

@@ -5,11 +5,14 @@ import static com.google.common.base.Preconditions.checkState;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.testbed.votes.DevnetTypes;
+import coop.cirrane.testbed.votes.VotePattern;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
 /** Scenarios that pause, cut off and restart nodes, and leave their disks intact. */
@@ -20,6 +23,11 @@ final class AvailabilityScenarios {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
 
   private static final Duration FAULT_DURATION = Duration.ofSeconds(5);
+
+  private static final Duration RECEIVER_BLOCK_DURATION = Duration.ofSeconds(20);
+
+  /** The recording of the node's last ballots, the client's failover, and a decision. */
+  private static final Duration MAX_FAILOVER_LATENCY = Duration.ofSeconds(12);
 
   private AvailabilityScenarios() {}
 
@@ -89,6 +97,42 @@ final class AvailabilityScenarios {
         run.awaitBallots(run.nodeIds);
       }
     }
+  }
+
+  /**
+   * Holds what the node of the busiest member sends to its peers. That node still commits blocks
+   * and accepts proposals, and its clients must leave it.
+   */
+  static void blockBusiestReceiver(Run run) throws Exception {
+    run.partitionNodes(List.of(run.nodeIds.getFirst()), true, false);
+    long startNs = run.history.getTimeNs();
+    AtomicLong maxLatencyNs = new AtomicLong();
+    run.recorder
+        .getSubmitter()
+        .addListener(
+            (submitTimeNs, receipt) -> {
+              Proposal proposal = receipt.proposal().proposal();
+              if (submitTimeNs > startNs
+                  && proposal.firstType().equals(ProposalType.DISPATCH_RULE)
+                  && proposal
+                      .changes()
+                      .getFirst()
+                      .key()
+                      .startsWith(VotePattern.UNANIMOUS.getKeyPrefix())) {
+                maxLatencyNs.accumulateAndGet(run.history.getTimeNs() - submitTimeNs, Math::max);
+              }
+            });
+    Thread.sleep(RECEIVER_BLOCK_DURATION);
+    run.healPartition();
+    run.awaitBallots(run.nodeIds);
+    Thread.sleep(FAULT_DURATION);
+    Duration maxLatency = Duration.ofNanos(maxLatencyNs.get());
+    run.history.appendNote("the slowest unanimous proposal took " + maxLatency.toMillis() + " ms");
+    checkState(
+        maxLatency.isPositive() && maxLatency.compareTo(MAX_FAILOVER_LATENCY) <= 0,
+        "the slowest unanimous proposal took %s, expected at most %s",
+        maxLatency,
+        MAX_FAILOVER_LATENCY);
   }
 
   static void killLeaders(Run run) throws Exception {

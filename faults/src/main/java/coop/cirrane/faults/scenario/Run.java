@@ -48,6 +48,7 @@ final class Run implements AutoCloseable {
 
   private final NodeProber prober;
   private final Map<String, Long> outageStartsNs = new HashMap<>();
+  private final Map<String, Long> isolationStartsNs = new HashMap<>();
 
   /** For each node, the latest submit time of a receipt that counts its ballot. */
   private final Map<String, Long> ballotTimesNs = new ConcurrentHashMap<>();
@@ -154,10 +155,15 @@ final class Run implements AutoCloseable {
     if (isInboundBlocked) {
       network.proxy.blockLinks(getOtherIds(targetIds), targetIds);
     }
+    targetIds.forEach(nodeId -> isolationStartsNs.putIfAbsent(nodeId, history.getTimeNs()));
   }
 
   void healPartition() {
     history.appendNote("heal");
+    isolationStartsNs.forEach(
+        (nodeId, startNs) ->
+            history.append(new Event.Isolation(startNs, history.getTimeNs(), nodeId)));
+    isolationStartsNs.clear();
     network.proxy.restoreLinks();
   }
 

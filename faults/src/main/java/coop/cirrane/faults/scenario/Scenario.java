@@ -11,6 +11,7 @@ public enum Scenario {
   DOUBLE_SIGNER(Shape.WITH_OFFENDER, EpochScenarios::proveAndBanDoubleSigner),
   PAUSES(Shape.UNEVEN, AvailabilityScenarios::pauseNodes),
   PARTITIONS(Shape.UNEVEN, AvailabilityScenarios::partitionNodes),
+  BLOCKED_RECEIVER(Shape.SMALL, AvailabilityScenarios::blockBusiestReceiver),
   LEADER_KILL(Shape.UNEVEN, AvailabilityScenarios::killLeaders),
   KILL_ALL(Shape.UNEVEN, AvailabilityScenarios::killAllNodes),
   ROLLING_RESTART(Shape.UNEVEN, AvailabilityScenarios::restartEachNode),

@@ -27,6 +27,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -388,6 +389,67 @@ class HistoryCheckerTest {
     } else {
       assertBroken();
     }
+  }
+
+  /**
+   * A proposal is submitted to node-0 at 3 s, and expires at 13 s without the ballot of node-2,
+   * which votes throughout. A null time or ID omits its event.
+   */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      textBlock =
+          """
+          # case, first receiver, faulty node, fault start, fault end, failover, opening, violation
+          no fault,                      node-0,       ,      ,      ,      , 12054, true
+          no recorded receiver,                , node-0,  2500, 11000,  9500, 12054, true
+          fault of another node,         node-0, node-1,  2500, 11000,  9500, 12054, true
+          fault before the delivery,     node-0, node-0,  1000,  2900,  9500, 12054, true
+          fault after the forwarding,    node-0, node-0,  4000, 11000,  9500, 12054, true
+          short fault,                   node-0, node-0,  2500,  5000,      , 12054, true
+          prompt failover,               node-0, node-0,  2500, 11000,  4000, 12054, true
+          late failover,                 node-0, node-0,  2500, 11000, 10500, 12054, true
+          no failover,                   node-0, node-0,  2500, 11000,      , 12054, true
+          opening before the margin,     node-0, node-0,  2500, 11000,  9500,  3100, true
+          failover within the margin,    node-0, node-0,  2500, 11000,  9500,  9600, false
+          recovery within the margin,    node-0, node-0,  2500,  9500,      ,  9600, false
+          """)
+  void excusesALateOpeningOnlyByAFaultOfTheReceivingNode(
+      String description,
+      String receiverId,
+      String faultyId,
+      Long faultStartMs,
+      Long faultEndMs,
+      Long failoverMs,
+      long openedMs,
+      boolean isViolation) {
+    Proposal proposal = fixture.createProposal(TYPE, "expiring", "1", 12_999);
+    Digest id = proposal.computeId();
+    fixture.events.add(new Event.Submission(toNanos(3_000), id, TYPE, proposal.key()));
+    if (receiverId != null) {
+      fixture.events.add(new Event.Delivery(toNanos(3_000), id, receiverId));
+    }
+    if (faultyId != null) {
+      fixture.events.add(new Event.Isolation(toNanos(faultStartMs), toNanos(faultEndMs), faultyId));
+    }
+    if (failoverMs != null) {
+      fixture.events.add(new Event.Delivery(toNanos(failoverMs), id, "node-2"));
+    }
+    for (int second = 1; second <= 13; second++) {
+      fixture.advanceSecond();
+      fixture.passProposal(TYPE, "other", "1");
+    }
+    fixture.decideProposal(proposal, Outcome.EXPIRED, "yy--", 55);
+    fixture.addRecordedBallots(proposal, openedMs, "yy--");
+
+    if (isViolation) {
+      assertBroken(Promise.NO_LOST_BALLOTS);
+    } else {
+      assertBroken();
+    }
+  }
+
+  private static long toNanos(long timeMs) {
+    return TimeUnit.MILLISECONDS.toNanos(timeMs);
   }
 
   @ParameterizedTest(name = "boundarySecond={0}")

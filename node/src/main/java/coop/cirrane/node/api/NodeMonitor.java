@@ -5,22 +5,22 @@ import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.consensus.read.BarrierResult;
 import coop.cirrane.consensus.read.Reachability;
 import coop.cirrane.core.api.ApiError;
-import coop.cirrane.core.block.Block;
-import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.range.VoterAttestation;
 import coop.cirrane.ledger.ExecutedBlock;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Follows the replica's progress, so that other threads can read it or wait for it. */
 final class NodeMonitor extends LedgerMonitor {
   private static final long PHASE_REFRESH_INTERVAL_NS = 100_000_000L;
 
-  /** The age of the latest certificate or read barrier at which a pong starts another barrier. */
+  /** The age of the latest own ballot or read barrier at which a pong starts another barrier. */
   private static final long QUORUM_REFRESH_INTERVAL_NS = 2_000_000_000L;
 
   /** In a stall every node gets pings, so their barriers together must not load the network. */
@@ -41,6 +41,7 @@ final class NodeMonitor extends LedgerMonitor {
     }
   }
 
+  private final String nodeId;
   private final ReplicaGateway gateway;
   private final AtomicBoolean isCheckingQuorum = new AtomicBoolean();
   private volatile Progress progress = new Progress(0, 0, 0);
@@ -52,42 +53,53 @@ final class NodeMonitor extends LedgerMonitor {
 
   NodeMonitor(NodeAccess node, ReplicaGateway gateway) {
     super(node);
+    nodeId = node.nodeId();
     this.gateway = gateway;
   }
 
+  /** A node that cannot send still commits, so only its own ballot shows that peers hear it. */
   @Override
   public void onCommitted(ExecutedBlock block, Optional<Head> head) {
-    long ballotCount = progress.recordedBallotCount() + countBallots(block.block());
+    Snapshot snapshot = block.epoch().snapshot();
+    int selfIndex = snapshot.indexOf(nodeId);
+    long ballotCount = progress.recordedBallotCount();
+    boolean hasOwnBallot = false;
+    // Blocks of rules versions 1 to 3, which a node only replays, have no records.
+    for (RangeRecord record :
+        block.block().hasParts() ? block.block().listRecords() : List.<RangeRecord>of()) {
+      ballotCount += (long) countSigners(record) * record.choices().countBallots();
+      hasOwnBallot |= selfIndex >= 0 && hasSigner(record, snapshot, selfIndex);
+    }
     progress =
         new Progress(System.currentTimeMillis(), block.block().header().timestampMs(), ballotCount);
-    if (progress.isRecent()) {
+    if (hasOwnBallot && progress.isRecent()) {
       reachesQuorum = true;
       quorumRefreshTimeNs = System.nanoTime();
     }
     super.onCommitted(block, head);
   }
 
-  /** A nullification needs a commit quorum too. */
+  /** In a stall, a nullification shows that a commit quorum runs, and spares it the barriers. */
   @Override
   public void onWindowNullified(long window) {
-    quorumRefreshTimeNs = System.nanoTime();
+    long stallMs = System.currentTimeMillis() - progress.commitTimeMs();
+    if (TimeUnit.MILLISECONDS.toNanos(stallMs) >= QUORUM_REFRESH_INTERVAL_NS) {
+      quorumRefreshTimeNs = System.nanoTime();
+    }
   }
 
-  /** Counts no ballot of rules versions 1 to 3, whose blocks a node only replays. */
-  private static long countBallots(Block block) {
-    long ballotCount = 0;
-    for (BodyPart part : block.hasParts() ? block.getParts() : List.<BodyPart>of()) {
-      if (part instanceof BodyPart.Records(List<RangeRecord> records)) {
-        for (RangeRecord record : records) {
-          int signerCount =
-              record.attestation() instanceof VoterAttestation.Aggregate aggregate
-                  ? aggregate.signers().size()
-                  : 1;
-          ballotCount += (long) signerCount * record.choices().countBallots();
-        }
-      }
-    }
-    return ballotCount;
+  private static int countSigners(RangeRecord record) {
+    return record.attestation() instanceof VoterAttestation.Aggregate aggregate
+        ? aggregate.signers().size()
+        : 1;
+  }
+
+  private static boolean hasSigner(RangeRecord record, Snapshot snapshot, int nodeIndex) {
+    return switch (record.attestation()) {
+      case VoterAttestation.Single single ->
+          single.voterNumber() == snapshot.getVoterNumber(nodeIndex);
+      case VoterAttestation.Aggregate aggregate -> aggregate.signers().contains(nodeIndex);
+    };
   }
 
   Progress getProgress() {

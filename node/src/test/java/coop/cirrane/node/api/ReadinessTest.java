@@ -4,7 +4,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import coop.cirrane.consensus.host.ReplicaListener;
+import coop.cirrane.core.block.Head;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.range.RangeRecord;
+import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.node.TestSupport;
 import coop.cirrane.node.config.ApiConfig;
 import coop.cirrane.node.config.TlsKey;
@@ -13,7 +18,12 @@ import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,6 +69,68 @@ class ReadinessTest {
       cluster.startNodes(0, 1);
       waitUntilReady(cluster, 4);
       TestSupport.waitUntil("the pong is ready again", monitor::pollReadiness);
+    }
+  }
+
+  /** A node that receives and cannot send commits such blocks, while its barriers fail. */
+  @Test
+  void aCommitWithoutItsOwnBallotLeavesANodeWithoutAQuorumUnready() throws IOException {
+    try (ApiCluster cluster = new ApiCluster(directory)) {
+      // Block times in the future keep the saved blocks recent, however long the test takes.
+      for (int index = 0; index < 5; index++) {
+        cluster.stopNode(index);
+        cluster.setClockOffset(index, Duration.ofMinutes(5));
+      }
+      cluster.startNodes(0, 1, 2, 3, 4);
+      Map<Boolean, ExecutedBlock> blocksByOwnBallot = new ConcurrentHashMap<>();
+      cluster
+          .getNode(4)
+          .addListener(
+              new ReplicaListener() {
+                @Override
+                public void onCommitted(ExecutedBlock block, Optional<Head> head) {
+                  List<RangeRecord> records = block.block().listRecords();
+                  Snapshot snapshot = block.epoch().snapshot();
+                  if (!records.isEmpty()) {
+                    blocksByOwnBallot.put(
+                        records.stream()
+                            .map(record -> record.attestation().listNodeIndexes(snapshot))
+                            .flatMapToInt(Arrays::stream)
+                            .anyMatch(index -> index == snapshot.indexOf("node-4")),
+                        block);
+                  }
+                }
+              });
+      commitProposal(cluster, ProposalType.DISPATCH_RULE, "key", "1");
+      // Only node-1 votes on this key.
+      cluster
+          .createClient(cluster.getUrl(0))
+          .submit(
+              cluster.createProposal(
+                  cluster.getMemberKey(0), ProposalType.DISPATCH_RULE, "open", "1", 600_000),
+              ApiCluster.TIMEOUT)
+          .join();
+      TestSupport.waitUntil("both kinds of block are final", () -> blocksByOwnBallot.size() == 2);
+      NodeMonitor monitor = createMonitor(cluster, 4);
+      TestSupport.waitUntil("the pong is ready", monitor::pollReadiness);
+      cluster.stopNode(0);
+      cluster.stopNode(1);
+      TestSupport.waitUntil(
+          "the pong is not ready",
+          () -> {
+            monitor.onCommitted(blocksByOwnBallot.get(false), Optional.empty());
+            monitor.onWindowNullified(0);
+            return !monitor.pollReadiness();
+          });
+
+      monitor.onCommitted(blocksByOwnBallot.get(false), Optional.empty());
+      assertFalse(monitor.pollReadiness());
+      TestSupport.waitUntil(
+          "the node's own ballot makes the pong ready",
+          () -> {
+            monitor.onCommitted(blocksByOwnBallot.get(true), Optional.empty());
+            return monitor.pollReadiness();
+          });
     }
   }
 
