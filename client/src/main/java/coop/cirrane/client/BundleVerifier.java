@@ -28,6 +28,7 @@ final class BundleVerifier {
 
   private final BundleReader reader;
   private CompletableFuture<?> previousBundle = CompletableFuture.completedFuture(null);
+  private CompletableFuture<?> allVerified = CompletableFuture.completedFuture(null);
 
   BundleVerifier(ClientContext context) {
     this.context = context;
@@ -41,6 +42,7 @@ final class BundleVerifier {
             _ -> reader.readAnyBundle(encoding), context.getVerifierThreads());
     CompletableFuture<List<VerifiedReceipt>> verified =
         decoded.thenCompose(bundle -> startVerification(bundle, transitions));
+    allVerified = CompletableFuture.allOf(allVerified, verified);
     int byteCount = encoding.length;
     previousBundle =
         decoded.thenCompose(
@@ -53,6 +55,11 @@ final class BundleVerifier {
                   : CompletableFuture.completedFuture(null);
             });
     return verified;
+  }
+
+  /** Returns a future that completes when each bundle so far has passed or failed. */
+  CompletableFuture<?> awaitVerifications() {
+    return allVerified;
   }
 
   private CompletableFuture<List<VerifiedReceipt>> startVerification(

@@ -2,6 +2,7 @@ package coop.cirrane.client;
 
 import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ErrorCode;
+import coop.cirrane.core.api.ReceiptPriority;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.VerifiedReceipt;
@@ -77,6 +78,16 @@ final class PendingProposal {
 
   boolean isHeldOnlyBy(StreamConnection connection) {
     return holders.size() == 1 && holders.getFirst().equals(connection);
+  }
+
+  /**
+   * Returns whether its receipt would be part of a backlog, which a working node sends slowly. An
+   * expiry comes at its own time, and so is not.
+   */
+  boolean isBacklogged(long nowNs) {
+    long ageNs = nowNs - creationTimeNs;
+    return ReceiptPriority.isDeferred(TimeUnit.NANOSECONDS.toMillis(ageNs))
+        && ageNs < getLifetimeNs();
   }
 
   /** Returns whether a healthy node watches it, and so has its ballots at hand, but lacks it. */

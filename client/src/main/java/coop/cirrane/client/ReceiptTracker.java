@@ -224,7 +224,7 @@ final class ReceiptTracker implements StreamPool.Listener {
     if (nowNs - pending.retryTimeNs < 0 || awaitsClosedHolder(pending)) {
       return;
     }
-    ResendBudget.Cause cause = findResendCause(pending, nowNs);
+    ResendBudget.Cause cause = findResendCause(pending, budget, nowNs);
     if (cause == ResendBudget.Cause.RETRY
         && pending.lastError != null
         && pending.lastError.code() == ErrorCode.OVERLOADED
@@ -239,7 +239,9 @@ final class ReceiptTracker implements StreamPool.Listener {
       return;
     }
     StreamConnection connection =
-        isHedge && pending.hasSpareStandby() ? pending.standby : selectConnection(pending, nowNs);
+        (isHedge || pending.retryCount == 0) && pending.hasSpareStandby()
+            ? pending.standby
+            : selectConnection(pending, nowNs);
     if ((connection == null || connection.isSuspect()) && needsPlainHttp(pending)) {
       if (isHedge) {
         budget.spendToken(ResendBudget.Cause.HEDGE);
@@ -358,7 +360,8 @@ final class ReceiptTracker implements StreamPool.Listener {
   }
 
   /** Returns null if sending the proposal adds no load, because no working node has seen it. */
-  private ResendBudget.@Nullable Cause findResendCause(PendingProposal pending, long nowNs) {
+  static ResendBudget.@Nullable Cause findResendCause(
+      PendingProposal pending, ResendBudget budget, long nowNs) {
     if (pending.holders.isEmpty() && pending.retryCount > 0) {
       // A node that has just fallen behind refuses everything, which another node can take.
       boolean isFailover =
@@ -370,7 +373,8 @@ final class ReceiptTracker implements StreamPool.Listener {
     }
     ResendBudget.Cause cause = null;
     for (StreamConnection holder : pending.holders) {
-      if (!holder.isSuspect()) {
+      // A backlog would take the failover tokens of the new proposals, and slow the next node too.
+      if (!holder.isSuspect() || (pending.isBacklogged(nowNs) && !holder.isDown(nowNs))) {
         return ResendBudget.Cause.HEDGE;
       }
       cause = holder.isDown(nowNs) ? cause : ResendBudget.Cause.FAILOVER;

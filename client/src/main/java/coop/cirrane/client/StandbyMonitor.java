@@ -1,5 +1,6 @@
 package coop.cirrane.client;
 
+import coop.cirrane.core.api.ReceiptPriority;
 import io.netty.channel.EventLoop;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -141,13 +142,17 @@ final class StandbyMonitor {
   void onDecided(StreamConnection standby, PendingProposal pending) {
     if (standby.equals(pending.standby)) {
       pending.standby = null;
-      scheduleRequest(standby, pending);
+      scheduleRequest(
+          standby,
+          pending,
+          pending.isBacklogged(System.nanoTime())
+              ? TimeUnit.MILLISECONDS.toNanos(ReceiptPriority.DEFERRED_RECEIPT_TIMEOUT_MS)
+              : budget.getStandbyDelayNs());
     }
   }
 
-  private void scheduleRequest(StreamConnection standby, PendingProposal pending) {
-    eventLoop.schedule(
-        () -> requestReceipt(standby, pending), budget.getStandbyDelayNs(), TimeUnit.NANOSECONDS);
+  private void scheduleRequest(StreamConnection standby, PendingProposal pending, long delayNs) {
+    eventLoop.schedule(() -> requestReceipt(standby, pending), delayNs, TimeUnit.NANOSECONDS);
   }
 
   private void requestReceipt(StreamConnection standby, PendingProposal pending) {
@@ -156,7 +161,7 @@ final class StandbyMonitor {
     }
     StreamConnection holder = pending.holders.getFirst();
     if (pool.isVerifying(holder)) {
-      scheduleRequest(standby, pending);
+      scheduleRequest(standby, pending, budget.getStandbyDelayNs());
     } else if (!holder.equals(standby) && standby.isHealthy() && trySpendToken()) {
       pending.standby = standby;
       pool.subscribe(standby, pending.id);

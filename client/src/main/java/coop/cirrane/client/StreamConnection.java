@@ -186,7 +186,7 @@ final class StreamConnection {
             new ReadObserver(),
             new HttpClientCodec(),
             new HttpObjectAggregator(8_192),
-            new PingFilter(),
+            new PingFilter(bundleVerifier::awaitVerifications),
             new WebSocketClientProtocolHandler(config),
             new WebSocketFrameAggregator(ApiLimits.MAX_RESPONSE_BYTES),
             new FrameHandler());

@@ -2,6 +2,7 @@ package coop.cirrane.client;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.core.api.ApiError;
@@ -163,6 +164,56 @@ class StandbyMonitorTest {
     long laterNs = nowNs + 5_000_000_000L;
     monitor.onReceipt(standby, pending, laterNs);
     assertEquals(0, monitor.getPreferredIndex(laterNs));
+  }
+
+  private StreamPool openPool(EventLoop eventLoop) throws InterruptedException {
+    OpenCounter openCounter = new OpenCounter();
+    StreamPool pool = new StreamPool(context, eventLoop, urls, openCounter);
+    var _ = pool.connect();
+    openStreams();
+    openCounter.openPermits.acquire(2);
+    return pool;
+  }
+
+  private PendingProposal createPending(StreamPool pool, Duration age, Duration lifetime) {
+    var pending = new PendingProposal(createProposal().id(), 0, System.nanoTime() - age.toNanos());
+    pending.lifetimeMs = lifetime.toMillis();
+    pending.holders.add(pool.getConnections().getFirst());
+    pending.standby = pool.getConnections().getLast();
+    return pending;
+  }
+
+  @Test
+  void aStandbyIsAskedLaterForABackloggedReceiptThanForAnExpiry() throws InterruptedException {
+    EventLoop eventLoop = context.selectEventLoop();
+    StreamPool pool = openPool(eventLoop);
+    var monitor = new StandbyMonitor(pool, eventLoop, new ResendBudget(System.nanoTime()));
+    var backlogged = createPending(pool, Duration.ofSeconds(30), Duration.ofHours(1));
+    var expired = createPending(pool, Duration.ofSeconds(10), Duration.ofSeconds(10));
+    eventLoop.execute(
+        () -> {
+          monitor.onDecided(pool.getConnections().getLast(), backlogged);
+          monitor.onDecided(pool.getConnections().getLast(), expired);
+        });
+
+    assertEquals(new StreamFrame.Subscribe(0, List.of(expired.id)), second.takeFrame());
+    assertEquals(new StreamFrame.Subscribe(0, List.of(backlogged.id)), second.takeFrame());
+  }
+
+  @Test
+  void aBacklogStaysWithALaggingNodeUntilItIsDown() throws InterruptedException {
+    StreamPool pool = openPool(context.selectEventLoop());
+    var recent = createPending(pool, Duration.ZERO, Duration.ofHours(1));
+    var backlogged = createPending(pool, Duration.ofSeconds(30), Duration.ofHours(1));
+    long nowNs = System.nanoTime();
+    var budget = new ResendBudget(nowNs);
+    pool.getConnections().getFirst().applyPong(new StreamFrame.Pong(true, 1), 100);
+
+    assertEquals(
+        ResendBudget.Cause.FAILOVER, ReceiptTracker.findResendCause(recent, budget, nowNs));
+    assertEquals(
+        ResendBudget.Cause.HEDGE, ReceiptTracker.findResendCause(backlogged, budget, nowNs));
+    assertNull(ReceiptTracker.findResendCause(backlogged, budget, nowNs + 600_000_000_000L));
   }
 
   private static final class OpenCounter implements StreamPool.Listener {

@@ -6,8 +6,14 @@ package coop.cirrane.core.api;
  * So the receipt of a proposal that was open for long lets the others pass.
  */
 public final class ReceiptPriority {
-  /** Covers the ballots that members ordinarily cast late. */
-  private static final long MAX_ORDINARY_WAIT_MS = 6_000;
+  /** How long a client waits for a deferred receipt after its standby has reported the decision. */
+  public static final long DEFERRED_RECEIPT_TIMEOUT_MS = 3_000;
+
+  /**
+   * Covers the ballots that members ordinarily cast late. While weight is missing, a decision needs
+   * the latest of them.
+   */
+  private static final long MAX_ORDINARY_WAIT_MS = 8_000;
 
   private ReceiptPriority() {}
 

@@ -70,7 +70,14 @@ public sealed interface StreamFrame extends Encodable {
   record Receipts(byte[] bundleBytes) implements StreamFrame {
     @Override
     public void write(ByteWriter writer) {
-      writer.writeByte(4).writeBytes(bundleBytes);
+      writer.writeFixed(encodePrefix()).writeFixed(bundleBytes);
+    }
+
+    /**
+     * Returns the bytes that precede {@code bundleBytes}, for a sender that does not copy those.
+     */
+    public byte[] encodePrefix() {
+      return new ByteWriter().writeByte(4).writeCount(bundleBytes.length).toBytes();
     }
   }
 

@@ -22,8 +22,14 @@ import java.util.function.UnaryOperator;
  * records. Not thread-safe.
  */
 public final class BundleWriter {
-  /** A bundle ends with the receipt that takes its encoding or its new values past this size. */
-  private static final int TARGET_BUNDLE_SIZE = 8 << 20;
+  /**
+   * A bundle ends with the receipt that takes its encoding past this size. So it usually stays
+   * below 512 KiB, from which on G1 allocates an array in the old generation.
+   */
+  private static final int TARGET_BYTE_COUNT = 256 << 10;
+
+  /** It also ends with the receipt that takes the size of its new values past this one. */
+  private static final int TARGET_NEW_SIZE = 8 << 20;
 
   /** A verifier remembers twice as many epochs, since its other connections can be ahead. */
   private static final int REMEMBERED_EPOCH_COUNT = 32;
@@ -94,8 +100,8 @@ public final class BundleWriter {
 
   private byte[] encodeBundle(Head head, long knownEpoch, Iterator<RecordSelection> selections) {
     BlockHeader header = head.header();
-    ByteWriter writer = new ByteWriter();
-    writer
+    ByteWriter prefix = new ByteWriter();
+    prefix
         .writeByte(RangeBundle.FORMAT_VERSION)
         .writeList(editTransitions.apply(assembler.listTransitions(knownEpoch, head)))
         .write(head);
@@ -108,7 +114,8 @@ public final class BundleWriter {
     SortedSet<Long> entryIndexes = new TreeSet<>();
     SortedSet<Long> epochNumbers = new TreeSet<>();
     long itemBytes = 0;
-    while (itemBytes + values.getNewSize() < TARGET_BUNDLE_SIZE
+    while (itemBytes + values.getEncodedByteCount() < TARGET_BYTE_COUNT
+        && values.getNewSize() < TARGET_NEW_SIZE
         && entryIndexes.size() < ReceiptBundle.MAX_RECEIPT_COUNT
         && epochNumbers.headSet(firstUnpinnedEpoch).size() < MAX_PINNED_COUNT
         && selections.hasNext()) {
@@ -123,16 +130,16 @@ public final class BundleWriter {
     }
 
     // The pins and the groups add values, which precede them.
-    ByteWriter references = new ByteWriter((int) itemBytes);
+    ByteWriter references = new ByteWriter((int) itemBytes + 1_024 * groups.size());
     writePins(assembler.pinSnapshots(epochNumbers, firstUnpinnedEpoch, head), references);
     references.writeCount(groups.size());
     groups.values().forEach(group -> writeGroup(group, references));
-    values.finishBundle(header.timestampMs(), writer);
-    return writer
-        .writeFixed(references)
-        .writeList(
-            source.getLedgerTree().proveInclusion(Longs.toArray(entryIndexes), header.ledgerSize()))
-        .toBytes();
+    references.writeList(
+        source.getLedgerTree().proveInclusion(Longs.toArray(entryIndexes), header.ledgerSize()));
+    ByteWriter writer =
+        new ByteWriter(prefix.size() + values.getEncodedByteCount() + references.size());
+    values.finishBundle(header.timestampMs(), writer.writeFixed(prefix));
+    return writer.writeFixed(references).toBytes();
   }
 
   private static void addAnchorsAndEpochs(

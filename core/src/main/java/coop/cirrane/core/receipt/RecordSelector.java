@@ -211,7 +211,7 @@ public final class RecordSelector {
   private static final class Counter {
     final ChoiceVector.Builder column;
     final ChoiceVector.Builder lateColumn;
-    final List<EncodedRecord> records = new ArrayList<>();
+    final ArrayList<EncodedRecord> records = new ArrayList<>();
     final List<EncodedRecord> lateRecords = new ArrayList<>();
     private final WeightEpoch weights;
     private final boolean addsLateRecords;
@@ -254,6 +254,7 @@ public final class RecordSelector {
     }
 
     void addBallots(BallotList ballots) {
+      records.ensureCapacity(ballots.size());
       long epoch = -1;
       int[] nodeIndexes = {};
       for (int index = 0; index < ballots.size() && needsBallots(); index++) {

@@ -4,8 +4,10 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.epoch.Snapshot;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
@@ -54,7 +56,8 @@ final class SentValues {
   private final Map<Long, Long> headerIdsByHeight = new HashMap<>();
   private final Map<Long, Long> snapshotIdsByEpoch = new HashMap<>();
   private final Map<Long, RecordIds> recordIdsByHeight = new HashMap<>();
-  private ByteWriter newValues = new ByteWriter();
+  private final List<Encodable> newValues = new ArrayList<>();
+  private int newByteCount;
   private long firstId;
   private long firstNewId;
   private long nextId;
@@ -91,9 +94,16 @@ final class SentValues {
     }
   }
 
+  /** Returns the number of bytes that {@link #finishBundle} would write. */
+  int getEncodedByteCount() {
+    return ByteWriter.getCountLength(droppedCount)
+        + ByteWriter.getCountLength(newValues.size())
+        + newByteCount;
+  }
+
   /** Writes the changes of the table since {@link #startBundle}. */
   void finishBundle(long timeMs, ByteWriter writer) {
-    writer.writeCount(droppedCount).writeCount((int) (nextId - firstNewId)).writeFixed(newValues);
+    writer.writeCount(droppedCount).writeList(newValues);
     if (nextId > firstNewId) {
       generations.addLast(new Generation(timeMs, nextId, newSize));
     }
@@ -101,7 +111,8 @@ final class SentValues {
     newSize = 0;
     droppedCount = 0;
     firstNewId = nextId;
-    newValues = new ByteWriter();
+    newValues.clear();
+    newByteCount = 0;
   }
 
   /** Returns the size of the values that the present bundle adds. */
@@ -114,8 +125,7 @@ final class SentValues {
   int addHeader(long height) {
     Long id = headerIdsByHeight.get(height);
     if (id == null) {
-      newValues.writeByte(SharedTable.HEADER_TAG).write(source.getHeader(height));
-      id = allocateId(SharedTable.HEADER_SIZE);
+      id = addValue(SharedTable.HEADER_TAG, source.getHeader(height), SharedTable.HEADER_SIZE);
       headerIdsByHeight.put(height, id);
     }
     return (int) (id - firstId);
@@ -126,8 +136,7 @@ final class SentValues {
   int addSnapshot(Snapshot snapshot) {
     Long id = snapshotIdsByEpoch.get(snapshot.epoch());
     if (id == null) {
-      newValues.writeByte(SharedTable.SNAPSHOT_TAG).write(snapshot);
-      id = allocateId(SharedTable.getSize(snapshot));
+      id = addValue(SharedTable.SNAPSHOT_TAG, snapshot, SharedTable.getSize(snapshot));
       snapshotIdsByEpoch.put(snapshot.epoch(), id);
     }
     return (int) (id - firstId);
@@ -150,12 +159,27 @@ final class SentValues {
 
   private long addRecord(EncodedRecord record, long headEpoch) {
     int anchorIndex = addHeader(record.anchor.height());
-    newValues
-        .writeByte(SharedTable.RECORD_TAG)
-        .writeCount(Math.toIntExact(headEpoch - record.epoch))
-        .writeCount(anchorIndex)
-        .writeFixed(record.encoding);
+    int epochAge = Math.toIntExact(headEpoch - record.epoch);
+    newValues.add(
+        writer ->
+            writer
+                .writeByte(SharedTable.RECORD_TAG)
+                .writeCount(epochAge)
+                .writeCount(anchorIndex)
+                .writeFixed(record.encoding));
+    newByteCount +=
+        1
+            + ByteWriter.getCountLength(epochAge)
+            + ByteWriter.getCountLength(anchorIndex)
+            + record.encoding.length;
     return allocateId(record.tableSize);
+  }
+
+  private long addValue(int tag, Encodable value, int size) {
+    byte[] encoding = value.encode();
+    newValues.add(writer -> writer.writeByte(tag).writeFixed(encoding));
+    newByteCount += 1 + encoding.length;
+    return allocateId(size);
   }
 
   private long allocateId(int size) {

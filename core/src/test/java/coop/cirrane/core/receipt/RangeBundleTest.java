@@ -128,6 +128,21 @@ class RangeBundleTest {
   }
 
   @Test
+  void splitsABacklogIntoBundlesBelowHalfARegionOfTheCollector() {
+    var traffic = new RangeTraffic(chain, RangeTraffic.Pattern.DELAYED, 40, 2);
+    List<Entry> backlog = new ArrayList<>();
+    while (chain.height() < 150) {
+      backlog.addAll(traffic.commitBlock());
+    }
+    int receiptCount = 0;
+    for (byte[] encoding : writeBundles(backlog)) {
+      assertTrue(encoding.length < 512 << 10, "byteCount " + encoding.length);
+      receiptCount += verifier.verify(reader.readBundle(encoding)).size();
+    }
+    assertEquals(backlog.size(), receiptCount);
+  }
+
+  @Test
   void sendsAndVerifiesEachRecordOnce() {
     var traffic = new RangeTraffic(chain, RangeTraffic.Pattern.DELAYED, 40, 2);
     Set<EncodedRecord> records = Collections.newSetFromMap(new IdentityHashMap<>());

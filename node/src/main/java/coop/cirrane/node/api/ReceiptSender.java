@@ -27,9 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the receipts of one stream. It keeps one bundle in flight, so that a slow client gets fewer
- * and larger bundles. A deferred bundle is followed by a WebSocket ping, and the next one waits for
- * the pong, since a new receipt cannot pass what the socket already holds. The state is confined to
- * the event loop.
+ * and larger bundles. The deferred bundles of one turn are followed by a WebSocket ping, and the
+ * next turn waits for the pong, since a new receipt cannot pass what the socket already holds. The
+ * state is confined to the event loop.
  */
 final class ReceiptSender {
   private static final long PONG_TIMEOUT_MS = 1_000;
@@ -123,7 +123,7 @@ final class ReceiptSender {
 
   private void writeBundle(WebSocketFrame message) {
     ChannelFuture written = channel.write(message);
-    if (isBundleDeferred && pongTimeout == null) {
+    if (isBundleDeferred && takenIdsByIndex.isEmpty()) {
       channel.write(new PingWebSocketFrame());
       pongTimeout =
           channel.eventLoop().schedule(this::onPong, PONG_TIMEOUT_MS, TimeUnit.MILLISECONDS);

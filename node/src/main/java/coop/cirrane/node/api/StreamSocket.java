@@ -45,7 +45,10 @@ final class StreamSocket extends SimpleChannelInboundHandler<WebSocketFrame> {
   }
 
   static WebSocketFrame toMessage(StreamFrame frame) {
-    return new BinaryWebSocketFrame(Unpooled.wrappedBuffer(frame.encode()));
+    return new BinaryWebSocketFrame(
+        frame instanceof StreamFrame.Receipts receipts
+            ? Unpooled.wrappedBuffer(receipts.encodePrefix(), receipts.bundleBytes())
+            : Unpooled.wrappedBuffer(frame.encode()));
   }
 
   /** Replaces the HTTP handler of {@code context} with this session. */

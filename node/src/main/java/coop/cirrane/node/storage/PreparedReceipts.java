@@ -1,6 +1,7 @@
 package coop.cirrane.node.storage;
 
 import com.google.common.collect.Lists;
+import coop.cirrane.core.api.ReceiptPriority;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.entry.Entry;
@@ -11,11 +12,14 @@ import coop.cirrane.core.receipt.BallotList;
 import coop.cirrane.core.receipt.BallotTracker;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -107,14 +111,15 @@ final class PreparedReceipts {
   /** The records that the lists retain of one block. They count while an earlier batch is held. */
   private record BlockCharge(long height, long byteCount) {}
 
-  private record Served(long number, long timeMs) {}
+  private record Served(long number, long removalMs) {}
 
   private final BallotTracker tracker = new BallotTracker();
   private final Map<Long, Item> itemsByNumber = new HashMap<>();
   private final Map<Long, Item> decidedItemsByIndex = new HashMap<>();
   private final NavigableMap<Long, Batch> batchesByHeight = new TreeMap<>();
   private final Deque<BlockCharge> charges = new ArrayDeque<>();
-  private final Deque<Served> served = new ArrayDeque<>();
+  private final Queue<Served> served =
+      new PriorityQueue<>(Comparator.comparingLong(Served::removalMs));
   private long lastHeight;
   private long lastTimeMs;
   private long byteCount;
@@ -149,7 +154,7 @@ final class PreparedReceipts {
       if (entries.get(offset).content() instanceof Entry.Decision decision) {
         applyDecision(entries.get(offset), decision);
         if (!demand.awaitedEntries.get(offset)) {
-          markServed(decision);
+          scheduleRemoval(decision, true);
         }
       }
     }
@@ -194,8 +199,8 @@ final class PreparedReceipts {
   /** {@code timeMs} is that of the latest block. */
   synchronized void removeUnusedProposals(long timeMs) {
     lastTimeMs = timeMs;
-    while (!served.isEmpty() && timeMs - served.getFirst().timeMs > SERVED_RETENTION_MS) {
-      removeProposal(served.removeFirst().number);
+    while (!served.isEmpty() && timeMs > served.element().removalMs) {
+      removeProposal(served.remove().number);
     }
     for (releaseCharges(); !batchesByHeight.isEmpty(); releaseCharges()) {
       Batch oldest = batchesByHeight.firstEntry().getValue();
@@ -231,13 +236,21 @@ final class PreparedReceipts {
     }
   }
 
-  /** Notes that the receipt of {@code decision} has been built, or that nobody waits for it. */
+  /** Notes that the receipt of {@code decision} has been built. */
   synchronized void markServed(Entry.Decision decision) {
+    scheduleRemoval(decision, false);
+  }
+
+  /** A client that only watched asks for a deferred receipt after its other node has timed out. */
+  private void scheduleRemoval(Entry.Decision decision, boolean isOnlyWatched) {
     long number = getNumber(decision);
     Item item = itemsByNumber.get(number);
     if (item != null && !item.isServed) {
       item.isServed = true;
-      served.addLast(new Served(number, lastTimeMs));
+      boolean isDeferred = ReceiptPriority.isDeferred(lastTimeMs - item.batch.header.timestampMs());
+      long timeoutMs =
+          isOnlyWatched && isDeferred ? ReceiptPriority.DEFERRED_RECEIPT_TIMEOUT_MS : 0;
+      served.add(new Served(number, lastTimeMs + timeoutMs + SERVED_RETENTION_MS));
     }
   }
 

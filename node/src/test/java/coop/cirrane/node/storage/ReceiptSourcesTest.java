@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Lists;
+import coop.cirrane.core.api.ReceiptPriority;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
@@ -228,6 +229,34 @@ class ReceiptSourcesTest {
         }
       }
       assertTrue(checkedCount > 50, "decisions: " + checkedCount);
+    }
+  }
+
+  @Test
+  void aWatchedProposalOfABacklogOutlastsTheTimeoutOfItsClient() throws IOException {
+    RandomLedger ledger = RandomLedger.create(6, 200);
+    try (LedgerStorage storage = ledger.openStorage(directory)) {
+      PreparedReceipts prepared = storage.getStore().getPreparedReceipts();
+      int checkedCount = 0;
+      for (BlockOutcome outcome : ledger.getChain().listOutcomes()) {
+        ledger.copyBlocks(storage.getLedger(), outcome.state().height());
+        storage.getArchive().prepareReceipts(outcome, _ -> true, _ -> false).run();
+        long timeMs = outcome.state().timestampMs();
+        List<Long> deferredIndexes =
+            outcome.decisions().stream()
+                .map(decided -> decided.entry().index())
+                .filter(
+                    index ->
+                        prepared.findDecided(index) instanceof PreparedReceipts.Prepared found
+                            && ReceiptPriority.isDeferred(timeMs - found.opening().timestampMs()))
+                .toList();
+        prepared.removeUnusedProposals(timeMs + ReceiptPriority.DEFERRED_RECEIPT_TIMEOUT_MS + 1);
+        deferredIndexes.forEach(index -> assertNotNull(prepared.findDecided(index)));
+        prepared.removeUnusedProposals(timeMs + 2 * ReceiptPriority.DEFERRED_RECEIPT_TIMEOUT_MS);
+        deferredIndexes.forEach(index -> assertNull(prepared.findDecided(index)));
+        checkedCount += deferredIndexes.size();
+      }
+      assertTrue(checkedCount > 0, "checkedCount " + checkedCount);
     }
   }
 
