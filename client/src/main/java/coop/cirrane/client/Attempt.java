@@ -28,6 +28,7 @@ final class Attempt<T> {
   private final EventLoop eventLoop;
   private final URI node;
   private final Runnable onRead;
+  private final long knownEpochAtStart;
   private final CompletableFuture<HttpTransport.Response> response;
   private final CompletableFuture<T> value;
   private CompletableFuture<?> lastRequest;
@@ -47,6 +48,7 @@ final class Attempt<T> {
     this.eventLoop = eventLoop;
     this.node = node;
     this.onRead = onRead;
+    knownEpochAtStart = context.getKnownEpoch();
     Query.PageCheck<T> pageCheck = query.createPageCheck().get();
     response =
         transport.send(
@@ -65,6 +67,14 @@ final class Attempt<T> {
 
   boolean hasResponse() {
     return response.state() == Future.State.SUCCESS;
+  }
+
+  /**
+   * Returns whether the client has verified a later epoch since the request. A head can exceed its
+   * maximum age during that verification, which a retry does not repeat.
+   */
+  boolean hasKnownEpochAdvanced() {
+    return context.getKnownEpoch() > knownEpochAtStart;
   }
 
   void cancel() {

@@ -273,7 +273,7 @@ public final class CirraneClient implements AutoCloseable {
     Freshness freshness = context.getFreshness();
     long minLedgerSize = freshness.allowsStale() ? 0 : context.getVerifiedLedgerSize();
     return pollHead(
-        freshness.addParameters(createTarget("/v1/head")),
+        () -> freshness.addParameters(createTarget("/v1/head")),
         response -> freshness.checkResponse(answers.verifyHead(response, minLedgerSize)),
         timeout);
   }
@@ -281,14 +281,22 @@ public final class CirraneClient implements AutoCloseable {
   /** Like {@link #getHead}, for a head of any age after a read barrier. */
   CompletableFuture<HeadResponse> getBarrierHead(Duration timeout) {
     long minLedgerSize = context.getVerifiedLedgerSize();
-    return pollHead(
-        createTarget("/v1/head"), response -> answers.verifyHead(response, minLedgerSize), timeout);
+    // Pages carry this head's transitions, which must start in the epoch known at the call.
+    RequestTarget target = createTarget("/v1/head");
+    return pollHead(() -> target, response -> answers.verifyHead(response, minLedgerSize), timeout);
   }
 
+  /**
+   * {@code createTarget} runs for each attempt, so that a retry can omit the verified transitions.
+   */
   private CompletableFuture<HeadResponse> pollHead(
-      RequestTarget target, UnaryOperator<HeadResponse> verify, Duration timeout) {
+      Supplier<RequestTarget> createTarget, UnaryOperator<HeadResponse> verify, Duration timeout) {
     return requests.pollNewest(
-        createQuery(target, HeadResponse.class, verify, RefusalRule.REJECT),
+        new Query<>(
+            _ -> createTarget.get().toGet(),
+            Duration.ZERO,
+            body -> verify.apply(TransitionFetch.parseAnswer(body, HeadResponse.class)),
+            RefusalRule.REJECT),
         Comparator.comparingLong(
             response -> response.head() == null ? 0 : response.head().header().height()),
         timeout);

@@ -121,21 +121,24 @@ final class NodePoll<T> {
             awaitedNodes.remove(node);
             nodeOrder.recordAnsweredPoll(node);
           } else {
-            applyFailure(node, failure, retryCount);
+            applyFailure(node, attempt, failure, retryCount);
           }
           continuePoll();
         });
   }
 
-  private void applyFailure(URI node, Throwable failure, int retryCount) {
+  private void applyFailure(URI node, Attempt<T> attempt, Throwable failure, int retryCount) {
     ApiError error = Attempt.describeFailure(node, failure);
     if (refusalRule.isRefusal(error)) {
       refusalsByNode.put(node, error);
       awaitedNodes.remove(node);
       return;
     }
-    // A node that is busy or behind may answer soon. One without a valid response is not awaited.
-    if (!(Throwables.getRootCause(failure) instanceof ApiException && error.code().isRetryable())) {
+    // A node that is busy or behind may answer soon. One without a valid response is not awaited,
+    // unless its head may have expired during the verification of its transitions.
+    if (!(Throwables.getRootCause(failure) instanceof ApiException
+        ? error.code().isRetryable()
+        : attempt.hasResponse() && attempt.hasKnownEpochAdvanced())) {
       awaitedNodes.remove(node);
     }
     nodeOrder.recordFailure(node);

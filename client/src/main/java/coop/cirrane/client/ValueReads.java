@@ -128,13 +128,15 @@ public final class ValueReads {
     List<ValueKey> valueKeys =
         keys.stream().map(key -> new ValueKey(key.type(), key.key())).toList();
     Call call = new Call(ReadRequest.Kind.KEYS, null, "", OptionalLong.empty(), timeout);
-    RequestTarget target =
-        new RequestTarget("/v1/proofs/schedules")
-            .add("time_ms", ReadRequest.toNullable(call.minTimeMs));
+    Supplier<RequestTarget> createTarget =
+        () ->
+            new RequestTarget("/v1/proofs/schedules")
+                .add("time_ms", ReadRequest.toNullable(call.minTimeMs));
     return CirraneClient.unwrapFailure(
         call.<KeySchedule.Page>execute(
-                HttpTransport.Request.createPost(
-                    call.completeTarget(target).toGet().target(), keys, false),
+                () ->
+                    HttpTransport.Request.createPost(
+                        call.completeTarget(createTarget.get()).toGet().target(), keys, false),
                 body -> TransitionFetch.parseAnswer(body, ScheduleProofs.class).proofs(),
                 requests::execute,
                 attempt ->
@@ -227,7 +229,7 @@ public final class ValueReads {
 
     <T> CompletableFuture<ProvedRead<T>> start(ValueQuery firstQuery, Function<Attempt, T> read) {
       return execute(
-          completeTarget(createTarget(firstQuery)).toGet(),
+          () -> completeTarget(createTarget(firstQuery)).toGet(),
           body -> List.of(TransitionFetch.parseAnswer(body, ValueProof.class)),
           (query, timeout) ->
               requests.pollNewest(
@@ -238,17 +240,21 @@ public final class ValueReads {
           read);
     }
 
+    /**
+     * {@code createFirstRequest} runs for each attempt, so that a retry omits the verified
+     * transitions.
+     */
     <T> CompletableFuture<ProvedRead<T>> execute(
-        HttpTransport.Request firstRequest,
+        Supplier<HttpTransport.Request> createFirstRequest,
         Function<byte[], List<ValueProof>> parse,
         BiFunction<Query<NodeAnswer<T>>, Duration, CompletableFuture<NodeAnswer<T>>> sendQuery,
         Function<Attempt, T> read) {
       Query<NodeAnswer<T>> query =
           new Query<NodeAnswer<T>>(
-                  firstRequest,
+                  _ -> createFirstRequest.get(),
                   Duration.ZERO,
-                  body -> new NodeAnswer<>(checkHead(parse.apply(body)), null, null))
-              .withRefusalRule(RefusalRule.REJECT)
+                  body -> new NodeAnswer<>(checkHead(parse.apply(body)), null, null),
+                  RefusalRule.REJECT)
               .withPageCheck(
                   () ->
                       (first, fetchBody) ->

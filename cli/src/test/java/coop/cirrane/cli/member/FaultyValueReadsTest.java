@@ -58,6 +58,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Puts one faulty node, and two that collude, before each command and call that reads values. */
 class FaultyValueReadsTest {
@@ -474,6 +475,46 @@ class FaultyValueReadsTest {
       assertEquals(
           Optional.empty(),
           readCommand(command + " --max-age 1s", listUrls(2, false), SHORT_TIMEOUT));
+    }
+  }
+
+  /** Delays each answer that has transitions by 7 s, as the verification of a long chain does. */
+  private static void delayTransitions(FaultyNode proxy) {
+    PATHS.forEach(
+        path ->
+            proxy.editAnswers(
+                path,
+                answer -> proxy.setSlowByteCount(answer.path("transitions").isEmpty() ? 0 : 7)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"head", "value --type dispatch_rule --key price"})
+  void asksAgainFromTheVerifiedEpochIfTheHeadExpiresWithItsTransitions(String command)
+      throws IOException {
+    try (FaultyNode proxy = new FaultyNode(cluster)) {
+      delayTransitions(proxy);
+
+      assertEquals(
+          Optional.of(EXPECTED.get(command)),
+          readCommand(command + " --max-age 6s", List.of(proxy.getUrl()), TIMEOUT));
+    }
+  }
+
+  @Test
+  void aReplayDoesNotWinWhileAnExpiredAnswerIsRequestedAgain() throws IOException {
+    String command = "value --type tariff_parameter --key expired --max-age 6s";
+    passChange(ProposalType.TARIFF_PARAMETER, "expired", "1", null);
+    ObjectNode oldProof = fetchProof("value?type=tariff_parameter&key=expired");
+    passChange(ProposalType.TARIFF_PARAMETER, "expired", "2", null);
+    faultyNodes.getFirst().editAnswers("/v1/proofs/value", answer -> answer.setAll(oldProof));
+    try (FaultyNode proxy = new FaultyNode(cluster)) {
+      delayTransitions(proxy);
+
+      JsonNode result =
+          runCommand(command, List.of(faultyNodes.getFirst().getUrl(), proxy.getUrl()), TIMEOUT)
+              .assertExitCode(0);
+
+      assertEquals("2", result.get("value").asText());
     }
   }
 
