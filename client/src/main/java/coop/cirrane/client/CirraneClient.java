@@ -685,7 +685,12 @@ public final class CirraneClient implements AutoCloseable {
 
   /** Returns a node's report on the nodes that it reaches, which cannot be verified. */
   public CompletableFuture<ClusterStatus> getStatus(Duration timeout) {
-    return requests.execute(
+    return unwrapFailure(getReportedStatus(timeout).thenApply(Reported::answer));
+  }
+
+  /** Like {@link #getStatus}, with the URL of the node that answered. */
+  public CompletableFuture<Reported<ClusterStatus>> getReportedStatus(Duration timeout) {
+    return requests.executeReported(
         new Query<>(
             new RequestTarget("/v1/status").toGet(),
             PROBE_TIME,

@@ -1,5 +1,7 @@
 package coop.cirrane.client;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Throwables;
 import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ApiException;
@@ -70,8 +72,19 @@ final class RequestExecutor {
    */
   <T> CompletableFuture<T> execute(
       Query<T> query, Duration timeout, int nodeOffset, Deliveries deliveries) {
-    var _ = recordTimeout(timeout);
-    Call<T> call = new Call<>(query, timeout, nodeOffset, deliveries);
+    return startCall(new Call<>(query, timeout, nodeOffset, deliveries));
+  }
+
+  /** Like {@link #execute(Query, Duration)}, and names the answering node. Thread-safe. */
+  <T> CompletableFuture<Reported<T>> executeReported(Query<T> query, Duration timeout) {
+    Call<T> call = new Call<>(query, timeout, 0, new Deliveries());
+    return CirraneClient.unwrapFailure(
+        startCall(call)
+            .thenApply(answer -> new Reported<>(answer, requireNonNull(call.answeringNode))));
+  }
+
+  private <T> CompletableFuture<T> startCall(Call<T> call) {
+    var _ = recordTimeout(call.timeout);
     startUnlessClosed(call.result, call::start);
     return call.result;
   }
@@ -162,6 +175,7 @@ final class RequestExecutor {
     private @Nullable Future<?> nextAttempt;
     private RunningClock.@Nullable Timer stragglerTimer;
     private @Nullable ApiError lastError;
+    private @Nullable URI answeringNode;
 
     /** A confirmed refusal, while it waits for the other attempts. */
     private @Nullable ApiError refusal;
@@ -282,6 +296,7 @@ final class RequestExecutor {
       refusalsByNode.keySet().stream()
           .filter(other -> !other.equals(node))
           .forEach(nodeOrder::recordFailure);
+      answeringNode = node;
       result.complete(value);
     }
 

@@ -4,11 +4,14 @@ import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.ConnectionOptions;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
+import coop.cirrane.cli.Provenances;
 import coop.cirrane.client.CirraneClient;
+import coop.cirrane.client.Reported;
 import coop.cirrane.core.api.BallotHealth;
 import coop.cirrane.core.api.ClusterStatus;
 import coop.cirrane.core.json.Json;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -26,8 +29,11 @@ public final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (ClientSession session = new ClientSession(connection)) {
-      ClusterStatus status = session.call(CirraneClient::getStatus);
-      output.printResult(Json.MAPPER.valueToTree(status));
+      Reported<ClusterStatus> report = session.call(CirraneClient::getReportedStatus);
+      ClusterStatus status = report.answer();
+      output.printResult(
+          Provenances.addUnproved(
+              Json.MAPPER.valueToTree(status), "the whole status", List.of(report.node())));
       return status.thresholds().stream().allMatch(threshold -> threshold.missingWeight() == 0)
               && Optional.ofNullable(status.ballots()).flatMap(BallotHealth::findFault).isEmpty()
               && (status.ballots() == null || status.ballots().unknownTypes().isEmpty())

@@ -60,14 +60,18 @@ public final class RecoverCommand implements Callable<Integer> {
     checkArgument(consent == null || !isNewLedger, "--new-ledger and --force exclude each other");
     OperatorOptions.Responses<JsonNode> responses =
         operator.callAllNodes(RecoveryRoutes.PATH, createBody());
-    ObjectNode result = responses.createResult();
+    ObjectNode result = responses.createResult("each node's ID and state");
     ObjectNode nodes = result.putObject("nodes");
-    for (JsonNode answer : responses.listAnswers()) {
-      nodes.set(answer.path("node_id").asText(), answer);
-      if (answer.has("max_tolerated_percent")) {
-        result.put("warning", WARNING);
-      }
-    }
+    responses
+        .answersByNode()
+        .forEach(
+            (url, answer) -> {
+              String nodeId = answer.path("node_id").asText();
+              nodes.set(nodes.has(nodeId) ? nodeId + " at " + url : nodeId, answer);
+              if (answer.has("max_tolerated_percent")) {
+                result.put("warning", WARNING);
+              }
+            });
     output.printResult(result);
     return responses.getExitCode(ExitCode.SUCCESS);
   }

@@ -52,7 +52,7 @@ public final class OperatorOptions {
     }
 
     /** Like {@link #createResult()}, and says that {@code unproved} rests on the nodes' reports. */
-    ObjectNode createResult(String unproved) {
+    public ObjectNode createResult(String unproved) {
       return Provenances.addUnproved(createResult(), unproved, answersByNode.keySet());
     }
 

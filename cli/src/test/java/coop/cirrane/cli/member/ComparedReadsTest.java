@@ -23,11 +23,13 @@ import coop.cirrane.client.EntryQuery;
 import coop.cirrane.client.HeightReader;
 import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ApiException;
+import coop.cirrane.core.api.DecisionCounts;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.OpenProposalList;
 import coop.cirrane.core.api.Provenance;
 import coop.cirrane.core.api.Tally;
 import coop.cirrane.core.api.TallyResponse;
+import coop.cirrane.core.api.TimeRange;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.ChainSegment;
@@ -575,6 +577,28 @@ class ComparedReadsTest {
             .get("error")
             .asText();
     assertTrue(error.contains("[" + cluster.getUrl(1) + "] gave another"), error);
+  }
+
+  @Test
+  void namesTheReportersOfStoredCountsAndFailsIfTheyDiffer() {
+    DecisionCounts falseCounts = new DecisionCounts(Map.of("passed", 666L), List.of());
+    for (FaultyNode proxy : List.of(firstProxy, secondProxy)) {
+      proxy.replaceBodies("/v1/report", _ -> Json.toBytes(falseCounts));
+    }
+    HeightReader reader =
+        cluster
+            .createClient(firstProxy.getUrl(), secondProxy.getUrl(), cluster.getUrl(1))
+            .createReader();
+    TimeRange period = new TimeRange(0, Long.MAX_VALUE);
+
+    Provenance provenance = reader.findCounts(0, period, TIMEOUT).join().orElseThrow().provenance();
+    assertEquals(List.of(firstProxy.getUrl(), secondProxy.getUrl()), provenance.reportedBy());
+
+    secondProxy.replaceBodies(
+        "/v1/report", _ -> Json.toBytes(new DecisionCounts(Map.of(), List.of())));
+    CompletionException failure =
+        assertThrows(CompletionException.class, reader.findCounts(0, period, TIMEOUT)::join);
+    assertTrue(failure.getMessage().contains("the nodes contradict each other"), failure::toString);
   }
 
   @Test

@@ -16,18 +16,23 @@ import coop.cirrane.core.api.AwaitingList;
 import coop.cirrane.core.api.DryRunResult;
 import coop.cirrane.core.api.NotificationCursor;
 import coop.cirrane.core.ballot.Choice;
+import coop.cirrane.core.block.Head;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.receipt.Receipt;
+import coop.cirrane.core.receipt.VerifiedReceipt;
 import coop.cirrane.node.TestSupport;
 import coop.cirrane.node.api.ApiCluster;
 import coop.cirrane.node.api.TcpProxy;
 import coop.cirrane.node.config.SecretFiles;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +46,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the commands and the Java dispatcher with a faulty node before two honest ones. */
@@ -123,8 +130,12 @@ class FaultyNodeTest {
   }
 
   private static CommandResult runAsMember(Object... arguments) {
+    return runAsMemberAt(joinUrls(), arguments);
+  }
+
+  private static CommandResult runAsMemberAt(String urls, Object... arguments) {
     return runCommand(
-        joinUrls(),
+        urls,
         Stream.concat(Stream.of(arguments), Stream.of("--member-key", cluster.getMemberKeyFile(0)))
             .toArray());
   }
@@ -195,19 +206,25 @@ class FaultyNodeTest {
     }
   }
 
+  static Stream<Arguments> listFaultsAndCounts() {
+    return EnumSet.complementOf(EnumSet.of(Fault.NONE, Fault.PRUNED)).stream()
+        .flatMap(fault -> Stream.of(Arguments.of(fault, 1), Arguments.of(fault, 2)));
+  }
+
+  private static String joinUrls(int faultyCount) {
+    return faultyCount == 1 ? joinUrls() : joinUrlsWithTwoFaultyNodes();
+  }
+
   @ParameterizedTest
-  @EnumSource(
-      mode = EnumSource.Mode.EXCLUDE,
-      names = {"NONE", "PRUNED"})
-  void readsTheWholeLedger(Fault fault) throws IOException, InterruptedException {
+  @MethodSource("listFaultsAndCounts")
+  void readsTheWholeLedger(Fault fault, int faultyCount) throws IOException, InterruptedException {
     faultyNode.setFault(fault);
+    String urls = joinUrls(faultyCount);
     long ledgerSize = honestClient.getHead(TIMEOUT).join().ledgerSize();
     Path journal = directory.resolve("journal.jsonl");
-    Process dispatcher =
-        DispatcherExampleTest.startDispatcher(cluster, joinUrls(), journal, "--once");
+    Process dispatcher = DispatcherExampleTest.startDispatcher(cluster, urls, journal, "--once");
     try {
-      assertEquals(
-          ledgerSize, runCommand(joinUrls(), "audit").getJson().get("ledger_size").longValue());
+      assertEquals(ledgerSize, runCommand(urls, "audit").getJson().get("ledger_size").longValue());
       assertEquals(0, dispatcher.waitFor());
     } finally {
       dispatcher.destroyForcibly();
@@ -395,13 +412,13 @@ class FaultyNodeTest {
   }
 
   @ParameterizedTest
-  @EnumSource(
-      mode = EnumSource.Mode.EXCLUDE,
-      names = {"NONE", "PRUNED"})
-  void submitsThroughTheHonestNodes(Fault fault) throws IOException {
-    SignedProposal open = openProposal(fault.name());
+  @MethodSource("listFaultsAndCounts")
+  void submitsThroughTheHonestNodes(Fault fault, int faultyCount) throws IOException {
+    SignedProposal open = openProposal(fault.name() + faultyCount);
+    String urls = joinUrls(faultyCount);
     faultyNode.setFault(fault);
-    assertEquals("withdrawn", runAsMember("withdraw", open.id()).getJson().get("outcome").asText());
+    assertEquals(
+        "withdrawn", runAsMemberAt(urls, "withdraw", open.id()).getJson().get("outcome").asText());
     Path table =
         Files.writeString(
             directory.resolve("rows.csv"),
@@ -409,20 +426,44 @@ class FaultyNodeTest {
                 .formatted(fault, fault));
     assertEquals(
         List.of("passed", "passed"),
-        runAsMember("propose", "--file", table, "--receipt-dir", directory)
+        runAsMemberAt(urls, "propose", "--file", table, "--receipt-dir", directory)
             .getJson()
             .findValuesAsText("status"));
     SignedProposal signed = cluster.createProposal("signed", "1");
     Path signedFile = Files.write(directory.resolve("signed.jsonl"), Json.toBytes(signed));
     assertEquals(
         signed.id().toHex(),
-        runCommand(joinUrls(), "submit", signedFile, "--no-wait")
-            .getJson()
-            .get("proposal_id")
-            .asText());
+        runCommand(urls, "submit", signedFile, "--no-wait").getJson().get("proposal_id").asText());
     assertEquals(
-        "passed", runCommand(joinUrls(), "submit", signedFile).getJson().get("outcome").asText());
-    runCommand(joinUrls(), "evidence", "submit", evidenceFile).assertExitCode(0);
+        "passed", runCommand(urls, "submit", signedFile).getJson().get("outcome").asText());
+    runCommand(urls, "evidence", "submit", evidenceFile).assertExitCode(0);
+  }
+
+  /** Returns the answers of the client calls that the tested commands do not make. */
+  private static List<Object> runProofCalls(String urls, Head head) {
+    CirraneClient client =
+        cluster.createClient(Stream.of(urls.split(",", -1)).map(URI::create).toArray(URI[]::new));
+    Receipt receipt = honestClient.getReceipt(decided.id(), TIMEOUT).join().toReceipt();
+    return Stream.<CompletableFuture<?>>of(
+            client.getInclusionProof(receipt.entry(), head, TIMEOUT),
+            client.proveAgainstHead(receipt, head, TIMEOUT).thenApply(VerifiedReceipt::head),
+            client
+                .getReceiptWithLateBallots(decided.id(), TIMEOUT)
+                .thenApply(VerifiedReceipt::entry),
+            client.getLateBallots(decided.id(), TIMEOUT),
+            client.awaitOutcome(decided.id(), TIMEOUT).thenApply(VerifiedReceipt::entry))
+        .<Object>map(CompletableFuture::join)
+        .toList();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFaultsAndCounts")
+  void provesAnEntryLikeAnHonestNode(Fault fault, int faultyCount) {
+    Head head = honestClient.getHead(TIMEOUT).join().head();
+    faultyNode.setFault(fault);
+    assertEquals(
+        runProofCalls(cluster.getUrl(1).toString(), head),
+        runProofCalls(joinUrls(faultyCount), head));
   }
 
   @ParameterizedTest

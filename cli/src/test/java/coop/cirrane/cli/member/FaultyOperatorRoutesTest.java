@@ -17,6 +17,7 @@ import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.node.TestSupport;
 import coop.cirrane.node.api.ApiCluster;
+import coop.cirrane.node.api.RecoveryRoutes;
 import coop.cirrane.node.board.BoardRoutes;
 import coop.cirrane.node.policy.BallotRoutes;
 import coop.cirrane.node.policy.PolicyDiffRoute;
@@ -394,6 +395,35 @@ class FaultyOperatorRoutesTest {
     assertFalse(Files.exists(file));
     exportVote(listNodes(faultyCount, 0), TIMEOUT, file).assertExitCode(0);
     assertValidExport(file);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void statusSaysThatAFalseWeightIsOnlyReported(int faultyCount) {
+    editAnswers("/v1/status", status -> status.put("reachable_weight", 666));
+    JsonNode result =
+        Json.parse(
+            runCommand(listNodes(faultyCount, 3), TIMEOUT, "status").stdout(), JsonNode.class);
+    // A slow first node is joined by the next.
+    Endpoint reporter =
+        listNodes(faultyCount, 3).stream()
+            .filter(node -> node.url.toString().equals(result.at("/reported_by/0").asText()))
+            .findAny()
+            .orElseThrow();
+    assertReportedBy(List.of(reporter), result);
+    assertEquals(reporter.nodeIndex == 0, result.get("reachable_weight").intValue() == 666);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void recoverSaysThatAStateIsOnlyReportedAndAFalseNodeIdHidesNone(int faultyCount) {
+    editAnswers(
+        RecoveryRoutes.PATH, answer -> answer.put("node_id", "node-3").put("is_recovering", true));
+    List<Endpoint> nodes = listNodes(faultyCount, 3).reversed();
+    JsonNode result = runAsOperator(nodes, TIMEOUT, "recover").assertExitCode(0);
+    assertEquals(faultyCount + 1, result.get("nodes").size());
+    assertEquals("false", result.at("/nodes/node-3/is_recovering").asText());
+    assertReportedBy(nodes, result);
   }
 
   @ParameterizedTest

@@ -107,6 +107,23 @@ class MirrorSourcesTest {
         sources.toString());
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"WITHHOLDS_BLOCKS", "FORGES_HEAD", "CORRUPTS_BYTES"})
+  void replacesTwoSourcesThatLieAlike(Behavior behavior) throws IOException {
+    EngineChain chain = createBranch(5, true);
+    TestMirror mirror =
+        startMirror(
+            startSource(chain, behavior),
+            startSource(chain, behavior),
+            startSource(chain, Behavior.HONEST));
+
+    mirror.awaitHeight(chain.getState().height());
+
+    assertEquals(
+        chain.store().findLatestHead().orElseThrow().header().ledgerRoot().toHex(),
+        mirror.getJson("/v1/head").get("ledger_root").asText());
+  }
+
   @Test
   void replacesASourceThatSendsOneBlockAtATime() throws IOException {
     EngineChain chain = createBranch(20, false);
