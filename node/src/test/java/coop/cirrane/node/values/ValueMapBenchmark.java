@@ -101,9 +101,12 @@ public final class ValueMapBenchmark {
                 : MemoryLimits.DEFAULT);
   }
 
-  /** The arguments are a new directory, the structure, the keys, the seed and write counts. */
+  /**
+   * The arguments are a directory, the structure, the keys, the seed and write counts. A run with
+   * new keys and another seed can extend the map of an earlier one.
+   */
   public static void main(String[] arguments) throws Exception {
-    Path directory = Files.createDirectory(Path.of(arguments[0]));
+    Path directory = Files.createDirectories(Path.of(arguments[0]));
     try (RocksDatabase rocks = new RocksDatabase(directory, BLOCK_CACHE_BYTES, _ -> {})) {
       ValueMapBenchmark benchmark =
           new ValueMapBenchmark(

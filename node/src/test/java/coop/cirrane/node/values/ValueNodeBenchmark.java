@@ -39,13 +39,13 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Fills the first node of a devnet with new keys, and reports its peak memory and its proved values
- * over HTTP. The arguments are the devnet's directory, the node's process ID, {@code numbered} or
- * {@code random}, and the key counts at which to measure.
+ * over HTTP. The arguments are the devnet's directory, the node's process ID, {@code numbered},
+ * {@code random} or {@code clustered}, and the counts of added keys at which to measure.
  */
 public final class ValueNodeBenchmark {
   private static final String TYPE = ProposalType.DISPATCH_RULE;
   private static final int KEYS_PER_PROPOSAL = 1_000;
-  private static final int CONCURRENT_PROPOSAL_COUNT = 2;
+  private static final int CONCURRENT_PROPOSAL_COUNT = 4;
   private static final int READ_COUNT = 2_000;
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
@@ -60,7 +60,8 @@ public final class ValueNodeBenchmark {
         MemberSigner.load(
             genesis, directory.resolve("members/" + node.get("member_id").asText() + ".key"));
     ValueWorkload workload =
-        new ValueWorkload(ValueWorkload.Keys.valueOf(arguments[2].toUpperCase(Locale.ROOT)), 1);
+        new ValueWorkload(
+            ValueWorkload.Keys.valueOf(arguments[2].toUpperCase(Locale.ROOT)), System.nanoTime());
     List<KeyChange> samples = new ArrayList<>();
     Deque<CompletableFuture<VerifiedReceipt>> pending = new ArrayDeque<>();
     try (ClientContext context = new ClientContext(genesis);
@@ -71,6 +72,7 @@ public final class ValueNodeBenchmark {
               "quotas",
               "{\"budget_bytes\":68719476736,\"refill_bytes_per_day\":1099511627776}");
       checkPassed(client.propose(signer.signProposal(quotas, TIMEOUT), TIMEOUT));
+      var _ = client.getHead(TIMEOUT).join();
       long keyCount = 0;
       for (String targetCount : Arrays.copyOfRange(arguments, 3, arguments.length)) {
         for (; keyCount < Long.parseLong(targetCount); keyCount += KEYS_PER_PROPOSAL) {
@@ -115,7 +117,9 @@ public final class ValueNodeBenchmark {
         ValueKey key = new ValueKey(TYPE, sample.key() + (index % 2 == 0 ? "" : "/absent"));
         URI target =
             url.resolve(
-                "/v1/proofs/value?allow_stale=true&known_epoch=1&type="
+                "/v1/proofs/value?allow_stale=true&known_epoch="
+                    + verifier.getLatestEpoch().number()
+                    + "&type="
                     + TYPE
                     + "&key="
                     + key.key());

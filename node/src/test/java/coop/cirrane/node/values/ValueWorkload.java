@@ -10,6 +10,7 @@ final class ValueWorkload {
 
   private static final int ZIPF_KEY_COUNT = 100_000;
   private static final int MEMBER_COUNT = 600;
+  private static final int WRITES_PER_CLUSTER = 75_000;
 
   /** How a write chooses its key. */
   enum Keys {
@@ -18,7 +19,12 @@ final class ValueWorkload {
     /** The next number of one of 600 members, who is chosen by Zipf(1.0). */
     NUMBERED,
     /** A new, uniformly random one. */
-    RANDOM
+    RANDOM,
+    /**
+     * Like {@link #RANDOM}, with one first byte for each 75,000 consecutive writes. That builds the
+     * same tree faster, because the written pages fit in memory.
+     */
+    CLUSTERED
   }
 
   /** {@code previousVersion} is the version that the key must have before the write. */
@@ -52,6 +58,11 @@ final class ValueWorkload {
             yield "member-" + member + "/" + (100_000_000 + writeCounts[member]++);
           }
           case RANDOM -> "order/" + Long.toHexString(random.nextLong());
+          case CLUSTERED ->
+              "order/"
+                  + Long.toHexString(
+                      (long) (writeCounts[0]++ / WRITES_PER_CLUSTER) << 56
+                          | random.nextLong() >>> 8);
         };
     int percentile = random.nextInt(100);
     int length =
