@@ -29,3 +29,19 @@ A receipt now uses the last head of its entry's epoch, so it keeps its size. Wit
 It has six epochs; no test builds a million.
 
 **Still open.** A receipt of rules versions 1 to 3 from before the trusted epoch holds all transitions up to that epoch, since no header log covers its snapshot.
+
+## A head expired during the verification
+
+On a busy machine, `head` and `value` exited with 3 behind 530 epochs of 1,000 key changes. The head was older than `--max-age` once its transitions were verified,
+and each retry repeated the first request, with its `known_epoch`, and so the whole verification.
+
+| Option | Verdict |
+| --- | --- |
+| Judge the age at the answer's arrival | Not chosen. The command would print a head that is older than the maximum age. |
+| **Build the request of each attempt from the latest verified epoch** | Chosen. The retry has no transitions, and its head gets the same check. |
+
+That alone was wrong with several URLs: a poll stops waiting for a node after an invalid answer, so a replay that another node had delivered earlier won.
+A node is now still awaited if the client's epoch advanced during its attempt. The head of a list keeps its first `known_epoch`, since saved pages carry its transitions and it has no maximum age.
+
+**Tests.** In `FaultyValueReadsTest`, `asksAgainFromTheVerifiedEpochIfTheHeadExpiresWithItsTransitions` failed with the fixed request, and
+`aReplayDoesNotWinWhileAnExpiredAnswerIsRequestedAgain` printed the replaced value without the wait. Both delay the answer in a proxy, in place of a long chain.
