@@ -57,7 +57,9 @@ final class MessageRouter {
               segment -> committer.commitSegment(instance, segment));
       case Message.BlockRequest request ->
           shared.blockServer.serveBlock(peerId, request.blockHash(), instance.tree);
-      case Message.ClockQuery query -> shared.clockProbe.onQuery(peerId, query);
+      case Message.ClockQuery query ->
+          shared.clockProbe.onQuery(
+              peerId, query, instance.availability.findDeclineReason().isEmpty());
       case Message.BarrierQuery query ->
           instance
               .status

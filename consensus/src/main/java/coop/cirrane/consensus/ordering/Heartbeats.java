@@ -14,6 +14,14 @@ import java.util.Optional;
 public final class Heartbeats {
   private static final int PEERS_PER_STEP = 64;
 
+  /** Keeps the proposals that wait for the handovers of remote leaders well below 1%. */
+  private static final long REMOTE_TERM_WORK_MS = 60_000;
+
+  /** In this time a new leader has compared its position with that of its peers. */
+  private static final long MIN_REMOTE_TERM_MS = 3 * Tuning.CLOCK_PROBE_ROUND_MS;
+
+  private static final String REMOTE_REASON = "other nodes are nearer to the voters";
+
   private final EpochContext context;
   private final CertificateStore certificates;
 
@@ -24,6 +32,8 @@ public final class Heartbeats {
   private long sentMs = ReplicaContext.NEVER_MS;
   private long lastDeclinedWindow = -1;
   private long endedTermWindow = -1;
+  private long ownTermWindow = -1;
+  private long ownTermStartMs;
 
   public Heartbeats(
       EpochContext context,
@@ -52,14 +62,13 @@ public final class Heartbeats {
         && pacemaker.getTermWorkMs() >= Tuning.TERM_WORK_MS
         && handoverReason.isPresent()
         && handoverReason.equals(availability.findDeclineReason())) {
-      if (endedTermWindow != pacemaker.getTermWindow()) {
-        endedTermWindow = pacemaker.getTermWindow();
-        context.log("this node ends its term, because " + handoverReason.get());
-        pacemaker.contestTerm();
-      }
+      endTerm(handoverReason.get());
     } else if (lastDeclinedWindow < window + Tuning.UPCOMING_WINDOW_COUNT
         && context.leadsWithin(window, Tuning.UPCOMING_WINDOW_COUNT)) {
       availability.findDeclineReason().ifPresent(reason -> declineWindows(window, reason));
+    }
+    if (context.isLeader(window)) {
+      endTermIfRemote();
     }
     if (isHeartbeatDue(window)) {
       sendHeartbeat();
@@ -67,6 +76,31 @@ public final class Heartbeats {
     long dueMs = pacemaker.getPace().getHeartbeatDueMs();
     if (context.isLeader(window) && dueMs < context.getNowMs() + Tuning.TICK_INTERVAL_MS) {
       context.runLater(Math.max(0, dueMs - context.getNowMs()), this::sendOwedHeartbeat);
+    }
+  }
+
+  private void endTerm(String reason) {
+    if (endedTermWindow != pacemaker.getTermWindow()) {
+      endedTermWindow = pacemaker.getTermWindow();
+      context.log("this node ends its term, because " + reason);
+      pacemaker.contestTerm();
+    }
+  }
+
+  /** A handover delays nothing while the cluster is idle. */
+  private void endTermIfRemote() {
+    if (ownTermWindow != pacemaker.getTermWindow()) {
+      ownTermWindow = pacemaker.getTermWindow();
+      ownTermStartMs = context.getNowMs();
+    }
+    if (!availability.isRemote() || context.getNowMs() - ownTermStartMs < MIN_REMOTE_TERM_MS) {
+      return;
+    }
+    if (pacemaker.isIdle()) {
+      endTerm(REMOTE_REASON);
+      voter.nullify(certificates.getCurrentView(), Pacemaker.HANDOVER_REASON);
+    } else if (pacemaker.getTermWorkMs() >= REMOTE_TERM_WORK_MS) {
+      endTerm(REMOTE_REASON);
     }
   }
 

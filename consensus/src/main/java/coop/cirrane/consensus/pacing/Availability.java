@@ -50,6 +50,11 @@ public final class Availability {
     backlog.renewBacklog();
   }
 
+  /** Returns whether others would lead from a better position, and no backlog forbids a change. */
+  public boolean isRemote() {
+    return clockProbe.isRemote() && !hasBacklog();
+  }
+
   /** Returns why other nodes would lead better, although this one still can. */
   public Optional<String> findHandoverReason() {
     if (context.delays.isOftenStalled()) {

@@ -26,6 +26,7 @@ public final class ClockProbe {
   private final ViewTimeout timeout;
   private final StepDelays delays;
   private final BlockClock clock;
+  private final NetworkPosition position = new NetworkPosition();
 
   /** The rounds that a third of the weight did not answer in time, newest first. */
   private final List<Round> lateRounds = new ArrayList<>();
@@ -72,6 +73,11 @@ public final class ClockProbe {
     return isClusterBusy;
   }
 
+  /** Returns whether other nodes are clearly nearer to the voters than this one. */
+  public boolean isRemote() {
+    return position.isRemote();
+  }
+
   /** Nodes that start together must not ask the heavy nodes at the same moment. */
   private long drawDueMs(long intervalMs) {
     return replica.getNowMs() + intervalMs / 2 + replica.host().getRandom().nextLong(intervalMs);
@@ -95,6 +101,7 @@ public final class ClockProbe {
       }
       if (isAnswered) {
         evaluateRound(currentRound.answers());
+        position.evaluateRound(context, currentRound.answers());
       } else {
         lateRounds.addFirst(currentRound);
       }
@@ -156,11 +163,18 @@ public final class ClockProbe {
     lateRounds.clear();
   }
 
-  public void onQuery(String peerId, Message.ClockQuery query) {
+  /**
+   * @param isFitToLead false withholds the distance, so that no leader hands over for it
+   */
+  public void onQuery(String peerId, Message.ClockQuery query, boolean isFitToLead) {
     replica.send(
         peerId,
         new Message.ClockReply(
-            query.epoch(), query.nonce(), clock.getSteadyTimeMs(), delays.getBusyPercent()));
+            query.epoch(),
+            query.nonce(),
+            clock.getSteadyTimeMs(),
+            delays.getBusyPercent(),
+            isFitToLead ? position.getDistanceMs() : NetworkPosition.UNKNOWN_DISTANCE_MS));
   }
 
   public void onReply(int senderIndex, Message.ClockReply reply) {

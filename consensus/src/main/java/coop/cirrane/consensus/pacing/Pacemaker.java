@@ -140,6 +140,11 @@ public final class Pacemaker {
     return clock.getTermWorkMs();
   }
 
+  /** Returns whether the term's time stands still, because nothing is outstanding. */
+  public boolean isIdle() {
+    return !clock.isRunning();
+  }
+
   public long getRoundTripMs() {
     return timeout.getRoundTripMs();
   }

@@ -10,14 +10,15 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.ToLongFunction;
 
 /**
- * The times in the answers to one query. Each result is one that a third of the total weight
- * supports, so faulty nodes alone cannot cause it.
+ * The times in the answers to one query. Faulty nodes alone cannot cause a value that a third of
+ * the total weight supports.
  */
 public final class PeerClocks {
-  record Sample(int weight, long peerTimeMs, long roundTripMs, int busyPercent) {}
+  record Sample(int weight, long peerTimeMs, long roundTripMs, int busyPercent, int distanceMs) {}
 
   private final ReplicaContext replica;
   private final Snapshot snapshot;
@@ -39,7 +40,8 @@ public final class PeerClocks {
             snapshot.getNode(nodeIndex).weight(),
             Math.clamp(reply.wallTimeMs(), 0, Limits.MAX_JSON_INTEGER),
             getAgeMs(),
-            Math.clamp(reply.busyPercent(), 0, 100)));
+            Math.clamp(reply.busyPercent(), 0, 100),
+            reply.distanceMs()));
   }
 
   long getAgeMs() {
@@ -68,15 +70,27 @@ public final class PeerClocks {
 
   /** Returns the highest positive value that a third of the weight reaches, or else 0. */
   long findSupportedValue(ToLongFunction<Sample> getValue) {
+    long thirdWeight = Math.ceilDiv(snapshot.totalWeight(), 3);
+    return Math.max(
+        0, -findValueAtWeight(sample -> -getValue.applyAsLong(sample), thirdWeight).orElse(0));
+  }
+
+  /** Returns the lowest value that answers with {@code minWeight} together do not exceed. */
+  OptionalLong findValueAtWeight(ToLongFunction<Sample> getValue, long minWeight) {
     List<Sample> samples = new ArrayList<>(samplesByNode.values());
-    samples.sort(Comparator.comparingLong(getValue).reversed());
+    samples.sort(Comparator.comparingLong(getValue));
     long weight = 0;
     for (Sample sample : samples) {
       weight += sample.weight();
-      if (3 * weight >= snapshot.totalWeight()) {
-        return Math.max(0, getValue.applyAsLong(sample));
+      if (weight >= minWeight) {
+        return OptionalLong.of(getValue.applyAsLong(sample));
       }
     }
-    return 0;
+    return OptionalLong.empty();
+  }
+
+  OptionalLong findRoundTripMs(int nodeIndex) {
+    Sample sample = samplesByNode.get(nodeIndex);
+    return sample == null ? OptionalLong.empty() : OptionalLong.of(sample.roundTripMs());
   }
 }

@@ -83,7 +83,9 @@ public sealed interface Message extends Encodable {
       case 20 -> new Decline(epoch, reader.readLong());
       case 25 -> new Objection(epoch, reader.readLong());
       case 21 -> new ClockQuery(epoch, reader.readLong());
-      case 22 -> new ClockReply(epoch, reader.readLong(), reader.readLong(), reader.readInt());
+      case 22 ->
+          new ClockReply(
+              epoch, reader.readLong(), reader.readLong(), reader.readInt(), reader.readInt());
       case 23 ->
           new Part(epoch, BlockPart.read(reader), readCertificates(reader), reader.readTag(3) - 1);
       case 24 ->
@@ -259,8 +261,12 @@ public sealed interface Message extends Encodable {
     }
   }
 
-  /** The sender's wall time when it handled a {@link ClockQuery}, and its load as a follower. */
-  record ClockReply(long epoch, long nonce, long wallTimeMs, int busyPercent) implements Message {
+  /**
+   * The sender's wall time when it handled a {@link ClockQuery}, its load as a follower, and its
+   * round trip to most of the weight.
+   */
+  record ClockReply(long epoch, long nonce, long wallTimeMs, int busyPercent, int distanceMs)
+      implements Message {
     @Override
     public void write(ByteWriter writer) {
       writer
@@ -268,7 +274,8 @@ public sealed interface Message extends Encodable {
           .writeLong(epoch)
           .writeLong(nonce)
           .writeLong(wallTimeMs)
-          .writeInt(busyPercent);
+          .writeInt(busyPercent)
+          .writeInt(distanceMs);
     }
   }
 

@@ -166,7 +166,7 @@ class MessageCodecTest {
         new Message.Decline(epoch, number),
         new Message.Objection(epoch, number),
         new Message.ClockQuery(epoch, number),
-        new Message.ClockReply(epoch, number, values.nextCounter(), 50),
+        new Message.ClockReply(epoch, number, values.nextCounter(), 50, 70),
         new Status(epoch, number, certificates, Optional.of(statement).filter(_ -> isPresent)),
         new BlockRequest(epoch, values.nextDigest()),
         new CertificateRequest(epoch, number),

@@ -294,7 +294,7 @@ public final class SimulatedNode {
         });
   }
 
-  int getRegionIndex() {
+  public int getRegionIndex() {
     return options.regionIndexes.apply(index);
   }
 

@@ -224,6 +224,7 @@ final class LatencyCommand implements Callable<Integer> {
         Locale.ROOT,
         "blocks_per_second %.1f%n",
         (cluster.getActiveNodes().getFirst().getHeadHeight() - initialHeight) * 1e3 / durationMs);
+    System.out.printf("leader_region_index %d%n", cluster.getLeader().getRegionIndex());
     System.out.printf("records_per_second %d%n", recordCount * 1_000 / durationMs);
     System.out.printf("max_commit_gap_ms %d%n", maxCommitGapUs / 1_000);
     if (delayedVotes != null) {

@@ -407,7 +407,11 @@ final class EmulatedCluster {
           peers.send(
               index,
               new Message.ClockReply(
-                  query.epoch(), query.nonce(), System.currentTimeMillis(), 100));
+                  query.epoch(),
+                  query.nonce(),
+                  System.currentTimeMillis(),
+                  100,
+                  Integer.MAX_VALUE));
       case Message.CertificateRequest _ ->
           peers.send(index, new Message.Certificates(epochNumber, listCertificates()));
       case Message.ChainRequest request ->

@@ -1,0 +1,31 @@
+# The lead goes to a central region
+
+## Problem
+
+Runs of nearly the same code on 600 nodes had medians from 345 to 411 ms under unanimous votes. A term lasts about 11 minutes, so each run measured one leader, and the best had been in the middle region.
+A proposal crosses its leader's distance twice: to the leader and back in a block, then as ballots and back in a second block.
+
+`bin/simulate latency` on 126 nodes, with 500 proposals a second, 70 ms blocks and the seeds 1 to 8, shows the effect by itself. It exceeds the added delay, because late ballots miss a block.
+
+| The leader's round trips to the other regions, ms | Runs | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| 30 and 50 | 3 | 186 | 242 to 243 |
+| 30 and 70 | 2 | 202 to 204 | 304 to 306 |
+| 50 and 70 | 3 | 273 to 276 | 315 to 316 |
+
+## Options
+
+A node knows only its own round trips, so it cannot tell that another region is more central. Answers to the clock probe now carry the sender's *distance*: the round trip within which 80% of the weight lies.
+The fastest answer of a zone stands for that zone. A node that would decline to lead claims no distance.
+
+| Option | Verdict |
+| --- | --- |
+| The genesis names a preferred region | Someone must maintain it, and it stays wrong while that region is slow |
+| Remote nodes decline their windows | That is safe only if a third of the weight supports the lower distance, and the middle region's heavy nodes have 26%. With less, liars could make all honest nodes decline. |
+| A remote leader ends its term after 1.5 s | Two more handovers on average in the first seconds of each load, which is already the slowest time |
+| **It ends its term when the cluster is idle, or after a minute of work** | Chosen. The first costs nothing, and the second delays under 1% of the proposals. |
+
+A leader is remote if nodes with 15% of the weight claim a distance that is at least 12 ms smaller. Faulty nodes with that weight can so end each honest term after a minute of work, or after 3 s of idleness, until one of them leads.
+One objection already ends a term after 1.5 s of work. The draw and the voting rules are unchanged.
+
+Ledgers with fewer than 24 heavy nodes do not use the rule. A zone has few answers there, so a busy node would pass for a distant one.

@@ -1,0 +1,80 @@
+package coop.cirrane.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+
+import coop.cirrane.simulation.cluster.SimulatedNode;
+import coop.cirrane.simulation.cluster.Slowdowns;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Region 0 is 30 and 50 ms of round trip from the others, which are 70 ms apart. */
+class CentralLeaderTest extends ClusterTest {
+  private static final int NODE_COUNT = 30;
+  private static final int CENTRAL_REGION_INDEX = 0;
+
+  /** Starts the first cluster from {@code firstSeed} on whose first leader is remote. */
+  private SimulatedNode startWithRemoteLeader(int firstSeed) {
+    for (int seed = firstSeed; ; seed++) {
+      start(createOptions(seed, NODE_COUNT));
+      if (cluster.getLeader().getRegionIndex() != CENTRAL_REGION_INDEX) {
+        return cluster.getLeader();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100})
+  void anIdleClusterSettlesOnACentralLeaderAndThenWritesNothing(int firstSeed) {
+    startWithRemoteLeader(firstSeed);
+
+    advanceSeconds(50);
+
+    assertEquals(CENTRAL_REGION_INDEX, cluster.getLeader().getRegionIndex());
+    long writeCount = cluster.countDiskWrites();
+    advanceSeconds(20);
+    assertEquals(writeCount, cluster.countDiskWrites());
+  }
+
+  @Test
+  void aRemoteLeaderWithWorkHandsOverAfterAMinute() {
+    SimulatedNode remoteLeader = startWithRemoteLeader(1);
+
+    submitProposalsFor(Duration.ofSeconds(55));
+    assertEquals(remoteLeader, cluster.getLeader());
+    submitProposalsFor(Duration.ofSeconds(10));
+
+    assertNotEquals(remoteLeader, cluster.getLeader());
+  }
+
+  @Test
+  void aRemoteLeaderStaysIfTheCentralNodesWouldDecline() {
+    SimulatedNode remoteLeader = startWithRemoteLeader(1);
+    cluster.getNodes().stream()
+        .filter(node -> node.getRegionIndex() == CENTRAL_REGION_INDEX)
+        .forEach(node -> Slowdowns.throttle(cluster, node, 60));
+
+    advanceSeconds(40);
+
+    assertEquals(remoteLeader, cluster.getLeader());
+  }
+
+  @Test
+  void noLeaderIsRemoteInOneRegion() {
+    start(createOptions(1, NODE_COUNT).setRegionIndexes(_ -> 1));
+    long view = cluster.getNewestStatus().view();
+
+    advanceSeconds(40);
+
+    assertEquals(view, cluster.getNewestStatus().view());
+  }
+
+  private void submitProposalsFor(Duration duration) {
+    for (long elapsedMs = 0; elapsedMs < duration.toMillis(); elapsedMs += 500) {
+      submitProposal();
+      cluster.advanceTime(Duration.ofMillis(500));
+    }
+  }
+}
