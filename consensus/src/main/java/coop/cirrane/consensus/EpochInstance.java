@@ -83,7 +83,7 @@ final class EpochInstance {
   private final Recovery recovery;
   private final Outbox outbox;
   private final RecordSender recordSender;
-  private final Proposer proposer;
+  final Proposer proposer;
   private final Heartbeats heartbeats;
   private final Escalator escalator;
 

@@ -41,7 +41,12 @@ final class EpochMessageHandler {
         instance.certificateReceiver.addCertificates(senderIndex, batch.certificates());
         instance.certificateFetcher.continueRequest(senderIndex, batch);
       }
-      case Message.Records records -> instance.pipeline.onRecords(senderIndex, records);
+      case Message.Records sent -> {
+        instance.pipeline.onRecords(senderIndex, sent);
+        if (!sent.isForRelay()) {
+          instance.proposer.onRecords(sent.records());
+        }
+      }
       case Message.InputSubmission submission ->
           instance.pipeline.onSubmission(senderIndex, submission.inputs());
       case Message.InputEscalation escalation ->

@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import coop.cirrane.simulation.cluster.SimulatedNode;
-import coop.cirrane.simulation.cluster.Slowdowns;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,9 +51,11 @@ class CentralLeaderTest extends ClusterTest {
   @Test
   void aRemoteLeaderStaysIfTheCentralNodesWouldDecline() {
     SimulatedNode remoteLeader = startWithRemoteLeader(1);
+    // The two that remain have too little weight.
     cluster.getNodes().stream()
         .filter(node -> node.getRegionIndex() == CENTRAL_REGION_INDEX)
-        .forEach(node -> Slowdowns.throttle(cluster, node, 60));
+        .skip(2)
+        .forEach(node -> node.setClockOffsetMs(-5_000));
 
     advanceSeconds(40);
 

@@ -73,6 +73,12 @@ public final class Tuning {
   /** Caps that sum. At 600 nodes, 50 ms saturated the slower followers and raised the latency. */
   public static final long LARGE_CLUSTER_BLOCK_INTERVAL_MS = 70;
 
+  /**
+   * Replaces that cap once the ballots on a block are complete. They take under twice this long in
+   * the reference network. See journal/block-pacing.md.
+   */
+  public static final long DECIDING_BLOCK_INTERVAL_MS = 50;
+
   /** The interval of a leader without idle time. See journal/block-pacing.md. */
   public static final long MAX_BLOCK_INTERVAL_MS = 120;
 

@@ -3,8 +3,10 @@ package coop.cirrane.consensus.ordering;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.block.Block;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -19,6 +21,7 @@ final class BlockPacer {
 
   private final EpochContext context;
   private final CertificateStore certificates;
+  private final BallotArrivals arrivals;
 
   /** By view, when this node built the blocks that are not notarized yet. */
   private final NavigableMap<Long, Long> builtMsByView = new TreeMap<>();
@@ -29,6 +32,9 @@ final class BlockPacer {
   private long readUntilMs = ReplicaContext.NEVER_MS;
 
   private boolean isLastBlockSmall;
+
+  /** Whether the ballots on a block have become complete since the last build. */
+  private boolean isDecisionWaiting;
 
   /** The recent time from the start of a block to its notarization. */
   private double meanNotarizationMs;
@@ -43,6 +49,7 @@ final class BlockPacer {
 
     this.context = context;
     this.certificates = certificates;
+    arrivals = new BallotArrivals(context);
   }
 
   /**
@@ -63,7 +70,9 @@ final class BlockPacer {
     return configuredMs > 0
         ? configuredMs
         : Math.min(
-            Tuning.LARGE_CLUSTER_BLOCK_INTERVAL_MS,
+            isDecisionWaiting
+                ? Tuning.DECIDING_BLOCK_INTERVAL_MS
+                : Tuning.LARGE_CLUSTER_BLOCK_INTERVAL_MS,
             Tuning.MIN_BLOCK_INTERVAL_MS + context.getNodeCount() / Tuning.NODES_PER_INTERVAL_MS);
   }
 
@@ -97,6 +106,13 @@ final class BlockPacer {
     return isLastBlockSmall
         ? spacingMs
         : Math.max(spacingMs, Math.min(context.getNowMs() - lastBuiltMs, Tuning.HANDOFF_MS));
+  }
+
+  /** Takes records for this node's blocks, and returns whether the next one may be due earlier. */
+  boolean onRecords(List<SubmittedRecord> records) {
+    long intervalMs = getMinIntervalMs();
+    isDecisionWaiting |= arrivals.addRecords(records);
+    return getMinIntervalMs() < intervalMs;
   }
 
   /** Notes that the next block waits for an input or for a notarization. */
@@ -146,6 +162,8 @@ final class BlockPacer {
   void onBlockBuilt(Block block, long startMs) {
     lastBuiltMs = startMs;
     hasWaited = false;
+    isDecisionWaiting = false;
+    arrivals.onBlockBuilt(block.header().height());
     readUntilMs = context.getNowMs() + getBlockIntervalMs() / 4;
     builtMsByView.put(block.view(), startMs);
 

@@ -9,6 +9,7 @@ import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.mempool.Mempool;
 import coop.cirrane.consensus.pacing.BlockClock;
 import coop.cirrane.consensus.pacing.Pacemaker;
+import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.consensus.protocol.Terms;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
@@ -101,6 +102,13 @@ public final class Proposer {
    */
   public boolean isWaiting() {
     return wakeUpMs != Long.MAX_VALUE || isSigning;
+  }
+
+  /** Takes records that have arrived for this node's blocks. */
+  public void onRecords(List<SubmittedRecord> records) {
+    if (pacer.onRecords(records)) {
+      scheduleWakeUp(0);
+    }
   }
 
   /** Proposes the next block if one is due, or ends the window if its time is over. */
