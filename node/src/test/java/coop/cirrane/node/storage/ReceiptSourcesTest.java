@@ -246,9 +246,11 @@ class ReceiptSourcesTest {
             outcome.decisions().stream()
                 .map(decided -> decided.entry().index())
                 .filter(
-                    index ->
-                        prepared.findDecided(index) instanceof PreparedReceipts.Prepared found
-                            && ReceiptPriority.isDeferred(timeMs - found.opening().timestampMs()))
+                    index -> {
+                      PreparedReceipts.Prepared found = prepared.findDecided(index);
+                      return found != null
+                          && ReceiptPriority.isDeferred(timeMs - found.opening().timestampMs());
+                    })
                 .toList();
         prepared.removeUnusedProposals(timeMs + ReceiptPriority.DEFERRED_RECEIPT_TIMEOUT_MS + 1);
         deferredIndexes.forEach(index -> assertNotNull(prepared.findDecided(index)));
