@@ -8,7 +8,7 @@ package coop.cirrane.ledger;
  * @param proposalByteCount the encoded proposals of batches, outside the heap
  * @param termsByteCount the terms of the batches that are decided or have index rows
  * @param tallyByteCount the tables of final tallies, between two blocks. Cold pages without their
- *     tallies take a quarter more, and spare tables as much again
+ *     tallies take a quarter more, and spare tables a third
  * @param unindexedBlockCount the age at which an open batch gets index rows
  * @param unindexedPositionCount the size of the open batches beyond which the oldest gets them
  */

@@ -33,7 +33,7 @@ final class PageCache {
 
   PageCache(StateContext context, @Nullable BlockHeader tipHeader, int nodeCount) {
     this.context = context;
-    cellPool = new CellPool(context.limits.tallyByteCount());
+    cellPool = new CellPool(context.limits.tallyByteCount() / 3);
     coldPages = new LruBudget(context.limits.tallyByteCount() / 4, this::removePage);
     coldTallies = new LruBudget(context.limits.tallyByteCount(), this::dropTally);
     setTip(tipHeader, nodeCount);
