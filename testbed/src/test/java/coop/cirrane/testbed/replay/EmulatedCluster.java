@@ -139,6 +139,11 @@ final class EmulatedCluster {
     thread.execute(() -> proposals.forEach(pool::addProposal));
   }
 
+  /** Refuses the proposals of a member with a backlog. Thread-safe. */
+  void offerProposals(List<SignedProposal> proposals) {
+    thread.execute(() -> proposals.forEach(pool::offerProposal));
+  }
+
   /** Thread-safe. */
   int countPendingProposals() {
     return CompletableFuture.supplyAsync(pool::countProposals, thread).join();

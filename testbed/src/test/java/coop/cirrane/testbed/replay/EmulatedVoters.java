@@ -52,6 +52,7 @@ final class EmulatedVoters {
 
   private static final int MIN_RECORD_INTERVAL_MS = 40;
   private static final int MAX_WORDS_PER_RECORD = 600;
+  private static final int RING_WORD_COUNT = 1 << 14;
 
   static final int PAUSED_VOTER_COUNT = 3;
 
@@ -69,19 +70,49 @@ final class EmulatedVoters {
     int unrecordedCount;
     long nextSigningMs;
 
-    /** By tick, pairs of a word index and a word. */
-    final ImmutableLongArray.Builder[] answersByTick = new ImmutableLongArray.Builder[TICK_COUNT];
+    /** A ring of the unsigned words from {@link #firstDueIndex} to {@link #lastDueIndex}. */
+    final long[] dueWords = new long[RING_WORD_COUNT];
 
-    final NavigableMap<Long, Long> dueWords = new TreeMap<>();
+    long firstDueIndex = Long.MAX_VALUE;
+    long lastDueIndex = -1;
 
-    void addAnswer(long dueTick, long wordIndex, long word) {
-      int slot = (int) (dueTick % TICK_COUNT);
-      if (answersByTick[slot] == null) {
-        answersByTick[slot] = ImmutableLongArray.builder(4);
+    void addDueWord(long wordIndex, long word) {
+      firstDueIndex = Math.min(firstDueIndex, wordIndex);
+      lastDueIndex = Math.max(lastDueIndex, wordIndex);
+      checkState(lastDueIndex - firstDueIndex < RING_WORD_COUNT, "too many unsigned words");
+      dueWords[(int) (wordIndex % RING_WORD_COUNT)] += word;
+    }
+
+    boolean hasDueWords(long lastIndex) {
+      return lastDueIndex >= 0 && firstDueIndex <= lastIndex;
+    }
+
+    RangeChoices takeDueWords(long lastIndex) {
+      RangeChoices.Builder builder = new RangeChoices.Builder();
+      for (int count = 0;
+          firstDueIndex <= lastDueIndex;
+          firstDueIndex++) {
+        int slot = (int) (firstDueIndex % RING_WORD_COUNT);
+        if (dueWords[slot] != 0) {
+          if (count == MAX_WORDS_PER_RECORD || firstDueIndex > lastIndex) {
+            break;
+          }
+          checkState(builder.tryAddWord(firstDueIndex, dueWords[slot]), "the record is too large");
+          dueWords[slot] = 0;
+          count++;
+        }
       }
-      answersByTick[slot].add(wordIndex).add(word);
+      if (firstDueIndex > lastDueIndex) {
+        firstDueIndex = Long.MAX_VALUE;
+        lastDueIndex = -1;
+      }
+      return builder.build();
     }
   }
+
+  /** By tick, pairs of a word's index and voter, and the word. */
+  private final ImmutableLongArray.Builder[] answersByTick =
+      new ImmutableLongArray.Builder[TICK_COUNT];
 
   private final ReplayNetwork network;
   private final ScheduledExecutorService thread;
@@ -212,7 +243,7 @@ final class EmulatedVoters {
           if (delayMs == 0) {
             promptWord |= word;
           } else if (word != 0) {
-            voter.addAnswer(tick + (responseMs + delayMs) / TICK_MS, wordIndex, word);
+            addAnswer(voter, tick + (responseMs + delayMs) / TICK_MS, wordIndex, word);
           }
         } else if (patterns[position] != null) {
           promptWord |=
@@ -222,7 +253,7 @@ final class EmulatedVoters {
         if (promptWord != 0
             && (position == patterns.length - 1
                 || ChoiceWords.getWordIndex(number + 1) > wordIndex)) {
-          voter.addAnswer(tick + responseMs / TICK_MS, wordIndex, promptWord);
+          addAnswer(voter, tick + responseMs / TICK_MS, wordIndex, promptWord);
           promptWord = 0;
         }
       }
@@ -256,32 +287,34 @@ final class EmulatedVoters {
     }
   }
 
+  private void addAnswer(VoterState voter, long dueTick, long wordIndex, long word) {
+    int slot = (int) (dueTick % TICK_COUNT);
+    if (answersByTick[slot] == null) {
+      answersByTick[slot] = ImmutableLongArray.builder(1_024);
+    }
+    answersByTick[slot].add(wordIndex << 16 | voter.index).add(word);
+  }
+
   private void runTicks() {
     long nowMs = System.currentTimeMillis();
     for (; tick <= nowMs / TICK_MS; tick++) {
       int slot = (int) (tick % TICK_COUNT);
-      for (VoterState voter : voters.values()) {
-        if (voter.answersByTick[slot] != null) {
-          ImmutableLongArray answers = voter.answersByTick[slot].build();
-          voter.answersByTick[slot] = null;
-          for (int index = 0; index < answers.length(); index += 2) {
-            voter.dueWords.merge(answers.get(index), answers.get(index + 1), Long::sum);
-          }
+      if (answersByTick[slot] != null) {
+        ImmutableLongArray answers = answersByTick[slot].build();
+        answersByTick[slot] = null;
+        for (int index = 0; index < answers.length(); index += 2) {
+          long key = answers.get(index);
+          voters.get((int) (key & 0xffff)).addDueWord(key >>> 16, answers.get(index + 1));
         }
       }
     }
     List<PendingRecord> records = new ArrayList<>();
     for (VoterState voter : voters.values()) {
-      NavigableMap<Long, Long> words = voter.dueWords.headMap(getLastWordIndex(voter, nowMs), true);
-      if (!words.isEmpty()
+      long lastWordIndex = getLastWordIndex(voter, nowMs);
+      if (voter.hasDueWords(lastWordIndex)
           && voter.unrecordedCount < voter.windowSize
           && nowMs >= voter.nextSigningMs) {
-        RangeChoices.Builder builder = new RangeChoices.Builder();
-        for (int count = 0; count < MAX_WORDS_PER_RECORD && !words.isEmpty(); count++) {
-          Map.Entry<Long, Long> word = words.pollFirstEntry();
-          checkState(builder.tryAddWord(word.getKey(), word.getValue()), "the record is too large");
-        }
-        RangeChoices choices = builder.build();
+        RangeChoices choices = voter.takeDueWords(lastWordIndex);
         Anchor anchor = anchorsByFirstNumber.floorEntry(choices.lastNumber()).getValue();
         records.add(new PendingRecord(signRecord(voter.index, anchor, choices), null));
         voter.unrecordedCount++;

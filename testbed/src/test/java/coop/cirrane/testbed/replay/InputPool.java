@@ -1,8 +1,10 @@
 package coop.cirrane.testbed.replay;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.SubmittedRecord;
@@ -36,6 +38,7 @@ final class InputPool {
   private static final int RELAY_COUNT = 12;
   private static final int RELAY_INTERVAL_MS = 24;
   private static final int MAX_PROPOSALS_PER_BLOCK = 1_280;
+  private static final int MIN_QUEUE_LIMIT = 32;
 
   private static final class Item<T> {
     final T input;
@@ -54,6 +57,12 @@ final class InputPool {
   private final Map<RangeRecord, Item<EmulatedVoters.PendingRecord>> records =
       new LinkedHashMap<>();
   private final Queue<Fence> fences = new ArrayDeque<>();
+  private final Multiset<String> waitingMembers = HashMultiset.create();
+
+  /** The members of the proposals that blocks have opened in the last second. */
+  private final Queue<Item<String>> openings = new ArrayDeque<>();
+
+  private final Multiset<String> openedMembers = HashMultiset.create();
   private long relayedMs;
 
   InputPool(
@@ -77,7 +86,23 @@ final class InputPool {
   }
 
   void addProposal(SignedProposal proposal) {
-    proposals.putIfAbsent(proposal.id(), new Item<>(proposal));
+    if (proposals.putIfAbsent(proposal.id(), new Item<>(proposal)) == null) {
+      waitingMembers.add(proposal.proposal().memberId());
+    }
+  }
+
+  /** Like an accepting node, refuses what a member's last second of openings would not drain. */
+  void offerProposal(SignedProposal proposal) {
+    String memberId = proposal.proposal().memberId();
+    while (!openings.isEmpty()
+        && System.currentTimeMillis() - openings.element().createdMs > RESEND_MS) {
+      openedMembers.remove(openings.remove().input);
+    }
+    if (waitingMembers.count(memberId) < MIN_QUEUE_LIMIT + openedMembers.count(memberId) / 2) {
+      addProposal(proposal);
+    } else {
+      statistics.addCount("overloaded_proposals", 1);
+    }
   }
 
   void addRecord(EmulatedVoters.PendingRecord record) {
@@ -111,6 +136,7 @@ final class InputPool {
       if (rejection != null && rejection.code() != Rejection.Code.OVERLOADED) {
         statistics.addCount("refused_proposals", 1);
         iterator.remove();
+        waitingMembers.remove(proposal.proposal().memberId());
       }
     }
     List<RangeRecord> refused = new ArrayList<>();
@@ -191,6 +217,10 @@ final class InputPool {
       Item<SignedProposal> item = proposals.remove(proposal.id());
       if (item != null) {
         statistics.addSample("proposal_to_block_ms", nowMs - item.createdMs);
+        String memberId = proposal.proposal().memberId();
+        waitingMembers.remove(memberId);
+        openedMembers.add(memberId);
+        openings.add(new Item<>(memberId));
       }
     }
     List<RangeRecord> recorded = new ArrayList<>();

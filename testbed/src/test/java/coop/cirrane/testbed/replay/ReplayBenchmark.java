@@ -46,6 +46,7 @@ public final class ReplayBenchmark {
   private final ReplayStatistics statistics = new ReplayStatistics();
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
   private volatile RealNode node;
+  private volatile long overloadEndMs;
 
   private ReplayBenchmark(ReplayOptions options) {
     this.options = options;
@@ -160,6 +161,7 @@ public final class ReplayBenchmark {
       node.startMeasurement();
     }
     statistics.reset();
+    overloadEndMs = System.currentTimeMillis() + 1_000L * options.overloadSeconds;
     System.err.println("the measurement starts at " + Instant.now());
     if (options.changesEpoch) {
       NodeInfo lightest = network.getNode(network.getNodeCount() - 1);
@@ -242,9 +244,10 @@ public final class ReplayBenchmark {
             }
             // The rate rises during the first two thirds of the warm-up.
             double factor = Math.min(1, 0.2 + 1.2e-3 * (nowMs - startMs) / options.warmupSeconds);
+            factor *= nowMs < overloadEndMs ? 3 : 1;
             nextArrivalMs[0] += random.nextExponential() * 1e3 / (factor * options.rate);
           }
-          cluster.addProposals(proposals);
+          cluster.offerProposals(proposals);
         },
         0,
         ARRIVAL_INTERVAL_MS,

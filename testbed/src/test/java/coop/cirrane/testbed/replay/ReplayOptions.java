@@ -54,6 +54,9 @@ final class ReplayOptions {
   @Option(names = "--duration-s", description = "The measured time.")
   int durationSeconds = 20;
 
+  @Option(names = "--overload-s", description = "Triple the rate at the start of the measurement.")
+  int overloadSeconds = 0;
+
   @Option(names = "--epoch-change", description = "Change a weight when the measurement starts.")
   boolean changesEpoch;
 

@@ -3,6 +3,7 @@ package coop.cirrane.testbed.replay;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import java.io.PrintStream;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
@@ -10,6 +11,7 @@ import java.util.TreeMap;
 /** What the emulated nodes have observed since the measurement started. Thread-safe. */
 final class ReplayStatistics {
   private final Map<String, Long> counts = new TreeMap<>();
+  private final Map<String, Map<Long, Long>> countsBySecond = new TreeMap<>();
   private final ListMultimap<String, Long> samples =
       MultimapBuilder.treeKeys().arrayListValues().build();
   private final Map<String, Long> firstTimesMs = new TreeMap<>();
@@ -17,6 +19,7 @@ final class ReplayStatistics {
 
   synchronized void reset() {
     counts.clear();
+    countsBySecond.clear();
     samples.clear();
     firstTimesMs.clear();
     startMs = System.currentTimeMillis();
@@ -24,6 +27,9 @@ final class ReplayStatistics {
 
   synchronized void addCount(String name, long count) {
     counts.merge(name, count, Long::sum);
+    countsBySecond
+        .computeIfAbsent(name, _ -> new TreeMap<>())
+        .merge((System.currentTimeMillis() - startMs) / 1_000, count, Long::sum);
   }
 
   synchronized void addSample(String name, long value) {
@@ -43,6 +49,13 @@ final class ReplayStatistics {
     output.print("per second:");
     counts.forEach((name, count) -> output.printf(Locale.ROOT, " %s=%.1f", name, count / seconds));
     output.println();
+    for (String name : List.of("blocks", "proposals", "records", "decisions")) {
+      output.print(name + " by second:");
+      for (long second = 0; second < (long) seconds; second++) {
+        output.print(" " + countsBySecond.getOrDefault(name, Map.of()).getOrDefault(second, 0L));
+      }
+      output.println();
+    }
     output.println("first, in ms from the start: " + firstTimesMs);
     samples
         .asMap()
