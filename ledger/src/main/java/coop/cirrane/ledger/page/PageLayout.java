@@ -12,6 +12,7 @@ import coop.cirrane.core.range.ChoiceWords;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The numbers and deadlines of a page. Its tally holds whole {@link ChoiceWords words}, so the
@@ -31,6 +32,11 @@ public final class PageLayout implements Encodable {
   private final long[] deadlinesMs;
   private final long firstDeadlineMs;
   private final long[] allMarks;
+
+  /** A cache, so that a late record does not scan each of its pages. Threads may race for it. */
+  private @Nullable DeadlineSearch lastSearch;
+
+  private record DeadlineSearch(long timeMs, long deadlineMs) {}
 
   public PageLayout(long firstNumber, long[] deadlinesMs) {
     checkArgument(deadlinesMs.length > 0, "deadlinesMs must not be empty");
@@ -108,9 +114,19 @@ public final class PageLayout implements Encodable {
 
   /** Returns the first deadline that is not before {@code timeMs}, or {@link Long#MAX_VALUE}. */
   public long findNextDeadlineMs(long timeMs) {
-    return timeMs <= firstDeadlineMs
-        ? firstDeadlineMs
-        : Arrays.stream(deadlinesMs).filter(each -> each >= timeMs).min().orElse(Long.MAX_VALUE);
+    if (timeMs <= firstDeadlineMs) {
+      return firstDeadlineMs;
+    }
+    DeadlineSearch search = lastSearch;
+    if (search == null || timeMs < search.timeMs() || timeMs > search.deadlineMs()) {
+      long nextMs = Long.MAX_VALUE;
+      for (long deadlineMs : deadlinesMs) {
+        nextMs = deadlineMs >= timeMs ? Math.min(nextMs, deadlineMs) : nextMs;
+      }
+      search = new DeadlineSearch(timeMs, nextMs);
+      lastSearch = search;
+    }
+    return search.deadlineMs();
   }
 
   long computeLastDeadlineMs() {
