@@ -60,6 +60,10 @@ final class BlockDraft {
     return !hasProposals && records.isEmpty();
   }
 
+  boolean hasOverdueRecords() {
+    return records.hasOverdueRecords();
+  }
+
   /** Takes the inputs that {@link #restoreInputs} can return, and that gain nothing by waiting. */
   void takeInputsAhead(boolean isBatchDue) {
     records.takeSingles();

@@ -263,6 +263,13 @@ public final class InputPipeline {
     }
   }
 
+  /** Returns whether the draft should take a further step's records before it is built. */
+  boolean hasOverdueRecords() {
+    return draft != null
+        && draft.hasOverdueRecords()
+        && context.getNowMs() - draft.startMs < MAX_DRAFT_AGE_MS / 3;
+  }
+
   /** Returns when records, fences or a draft need a block, or {@link Long#MAX_VALUE}. */
   long getDueMs(EngineState parent) {
     return !mempool.fences.needsBlock() && (draft == null || draft.isEmpty())

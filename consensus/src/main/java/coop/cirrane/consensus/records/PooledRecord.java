@@ -47,6 +47,8 @@ final class PooledRecord extends ReceivedRecord {
   /** Whether the tallies have shown that it adds a ballot or an offense. */
   boolean isAssessed;
 
+  boolean isEscalated;
+
   /** That of its last assessment. It also selects the record's class of service. */
   TokenBucket bucket = TokenBucket.PROMPT;
 
@@ -99,8 +101,13 @@ final class PooledRecord extends ReceivedRecord {
     dueMs = Math.min(dueMs, timeMs);
   }
 
-  /** Light nodes thus neither starve nor crowd out the others. */
+  /**
+   * Light nodes thus neither starve nor crowd out the others. A node that escalates a record lends
+   * it its weight, since it nullifies unless a block takes that record.
+   */
   long computePriority(EpochContext context, long nowMs) {
-    return (nowMs - receivedMs + 1) * context.getWeight(signerIndex);
+    return (nowMs - receivedMs + 1)
+        * Math.max(
+            context.getWeight(signerIndex), isEscalated ? context.getWeight(senderIndex) : 0);
   }
 }

@@ -32,7 +32,10 @@ public final class RecordPacker {
 
   private static final int MIN_SMALL_GROUP_SIZE = 3;
 
-  /** A signer's records can all add the same ballot, and each would cost a verification. */
+  /**
+   * A signer's records can all add the same ballot, and each would cost a verification. Those that
+   * the block takes do not count, since a heavy node signs more than this while blocks are rare.
+   */
   private static final int MAX_SINGLES_PER_SIGNER = 8;
 
   /** Between steps of this length, the leader sends its heartbeats and reads its messages. */
@@ -42,6 +45,15 @@ public final class RecordPacker {
    * A follower at half the speed takes less than a third of the least timeout for these records.
    */
   private static final long MAX_MS_PER_BLOCK = 60;
+
+  /**
+   * Applies once prompt records are overdue. They complete decisions, so blocks then become longer,
+   * and the opening window leaves less of the leader's time to new proposals.
+   */
+  private static final long MAX_OVERDUE_MS_PER_BLOCK = 2 * MAX_MS_PER_BLOCK;
+
+  /** A record that has waited this long has missed a block. */
+  private static final long OVERDUE_WAIT_MS = 200;
 
   /** What each bucket gets of a block whatever the time, so that none starves. */
   private static final int RESERVED_RECORD_COUNT = 16;
@@ -69,7 +81,7 @@ public final class RecordPacker {
   private final RecordPool pool;
   private final EngineState parent;
   private final Function<RangeRecord, Optional<RecordRefusal>> addRecord;
-  private final Capacity promptCapacity = new Capacity(1_024, 384 << 10);
+  private final Capacity promptCapacity = new Capacity(1_024, 640 << 10);
   private final Capacity backlogCapacity = new Capacity(256, 192 << 10);
   private final Capacity lateCapacity = new Capacity(768, 192 << 10);
   private final Multiset<List<?>> offeredSigners = HashMultiset.create();
@@ -81,6 +93,8 @@ public final class RecordPacker {
 
   private int deduplicatedCount;
   private long spentMs;
+  private long budgetMs = MAX_MS_PER_BLOCK;
+  private boolean hasOverdueRecords;
 
   RecordPacker(
       EpochContext context,
@@ -100,6 +114,11 @@ public final class RecordPacker {
 
   public boolean isEmpty() {
     return takenRecords.isEmpty();
+  }
+
+  /** Returns whether the last step left overdue records for which the block still has time. */
+  public boolean hasOverdueRecords() {
+    return hasOverdueRecords;
   }
 
   /** Takes the records that gain nothing from waiting, because they can join no aggregate. */
@@ -171,12 +190,18 @@ public final class RecordPacker {
     long selectionMs = context.getNowMs();
     List<PooledRecord> sorted = pool.sortByPriority(records);
     long startMs = context.getNowMs();
-    long endMs =
-        pool.computeStepEndMs(selectionMs, Math.min(MAX_MS_PER_STEP, MAX_MS_PER_BLOCK - spentMs));
-    boolean hasTime = spentMs < MAX_MS_PER_BLOCK;
+    boolean isOverdue =
+        sorted.stream()
+            .anyMatch(
+                pooled ->
+                    pooled.bucket == TokenBucket.PROMPT
+                        && startMs - pooled.receivedMs >= OVERDUE_WAIT_MS);
+    budgetMs = isOverdue ? MAX_OVERDUE_MS_PER_BLOCK : budgetMs;
+    long endMs = pool.computeStepEndMs(selectionMs, Math.min(MAX_MS_PER_STEP, budgetMs - spentMs));
+    boolean hasTime = spentMs < budgetMs;
     List<PooledRecord> chunk = new ArrayList<>();
     for (PooledRecord pooled : sorted) {
-      List<?> signerBucket = List.of(pooled.signerIndex, pooled.bucket.ordinal());
+      List<?> signerBucket = createSignerKey(pooled);
       if ((hasTime || getCapacity(pooled).selectedCount < RESERVED_RECORD_COUNT)
           && isOfferable(pooled)
           && offeredSigners.count(signerBucket) < MAX_SINGLES_PER_SIGNER) {
@@ -191,6 +216,7 @@ public final class RecordPacker {
     }
     offerSingles(chunk);
     spentMs += context.getNowMs() - startMs;
+    hasOverdueRecords = isOverdue && !hasTime && spentMs < budgetMs;
     removeCopies();
     if (!redundantSigners.isEmpty()) {
       // Their other records may be redundant too, and an assessment costs less than a verification.
@@ -200,10 +226,16 @@ public final class RecordPacker {
     }
   }
 
+  private static List<?> createSignerKey(PooledRecord pooled) {
+    return List.of(pooled.signerIndex, pooled.bucket.ordinal());
+  }
+
   private void offerSingles(List<PooledRecord> chunk) {
     for (PooledRecord pooled : ReceivedRecord.selectValid(context, chunk)) {
       if (isOfferable(pooled)) {
+        int takenCount = takenRecords.size();
         offerRecord(pooled.getRecord(), List.of(pooled));
+        offeredSigners.remove(createSignerKey(pooled), takenRecords.size() - takenCount);
       }
     }
     chunk.clear();

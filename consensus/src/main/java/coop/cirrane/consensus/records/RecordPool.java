@@ -65,6 +65,7 @@ public final class RecordPool {
   public void addEscalatedRecord(int senderIndex, SubmittedRecord submitted) {
     PooledRecord pooled = addRecord(senderIndex, submitted);
     if (pooled != null) {
+      pooled.isEscalated = true;
       pooled.endHoldAt(ReplicaContext.NEVER_MS);
     }
   }

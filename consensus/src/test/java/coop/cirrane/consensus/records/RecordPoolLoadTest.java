@@ -114,6 +114,48 @@ class RecordPoolLoadTest {
     assertEquals(1_201 - 641, fixture.commitDueBlocks().size());
   }
 
+  @Test
+  void overdueRecordsGetTwiceTheTimeOfABlock() {
+    PoolFixture fixture = new PoolFixture(300);
+    long number = fixture.openProposals(4, 600_000);
+    for (int nodeIndex = 0; nodeIndex < 300; nodeIndex++) {
+      for (int offset = 0; offset < 4; offset++) {
+        fixture.send(nodeIndex, fixture.signSingle(number + offset, "y", nodeIndex));
+      }
+    }
+    fixture.getExtraTimeMs = () -> 200 + fixture.ed25519CheckCount / 8;
+
+    fixture.chain.commitBlock(
+        executor -> {
+          RecordPacker packer = fixture.createPacker(executor);
+          do {
+            packer.takeSingles();
+          } while (packer.hasOverdueRecords());
+        });
+
+    assertEquals(1_024, fixture.offerCount);
+  }
+
+  @Test
+  void aLightNodesRecordPassesABacklogIfAHeavyNodeEscalatesIt() {
+    PoolFixture fixture =
+        new PoolFixture(
+            IntStream.range(0, 300)
+                .map(index -> index == 0 ? 1 : index == 1 ? 200 : 100)
+                .toArray());
+    long number = fixture.openProposals(4, 600_000);
+    for (int nodeIndex = 1; nodeIndex < 300; nodeIndex++) {
+      for (int offset = 0; offset < 4; offset++) {
+        fixture.send(nodeIndex, fixture.signSingle(number + offset, "y", nodeIndex));
+      }
+    }
+
+    fixture.pool.addEscalatedRecord(1, fixture.signSingle(number, "y", 0));
+
+    assertEquals(1_024, fixture.commitBlock().size());
+    assertEquals(Choice.YES, fixture.getRecordedChoice(number, 0));
+  }
+
   /** Each reading of the clock takes longer than a step may. */
   @Test
   void aLeaderThatExceedsEveryBudgetStillAssessesHundredsOfRecordsPerStep() {
