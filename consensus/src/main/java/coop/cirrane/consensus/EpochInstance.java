@@ -140,7 +140,15 @@ final class EpochInstance {
             this::proposeSoon);
     proposer =
         new Proposer(
-            context, certificates, tree, voter, pacemaker, shared.blockClock, pipeline, consents);
+            context,
+            certificates,
+            tree,
+            voter,
+            pacemaker,
+            availability,
+            shared.blockClock,
+            pipeline,
+            consents);
     escalatedInput = new EscalatedInput(context, certificates, tree, pacemaker, pipeline);
     submissions = new SubmissionRouter(context, tree, pacemaker, pipeline.getMempool(), outbox);
 

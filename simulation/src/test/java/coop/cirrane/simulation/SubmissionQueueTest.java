@@ -15,6 +15,7 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.Rejection;
 import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.cluster.SimulatedNode;
+import coop.cirrane.simulation.scenario.Configs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -165,9 +166,9 @@ class SubmissionQueueTest extends ClusterTest {
     assertEquals(256, countAccepted(1, 257, value));
   }
 
-  /** A new member has 32 proposals, and 1,000 for one second and for each second of a stall. */
+  /** A new member has 16 proposals, 500 for half a second, and 1,000 for each second of a stall. */
   @ParameterizedTest(name = "stallMs={0}")
-  @CsvSource({"1000, 12000", "1001, 2033", "2000, 3032", "10000, 11032", "15000, 11032"})
+  @CsvSource({"1000, 12000", "1001, 1517", "2000, 2516", "10000, 10516", "15000, 10516"})
   void aDelayedMemberIsRefusedExactlyAtItsLimit(long stallMs, int expectedCount) {
     startWithoutQuorum();
     assertEquals(1, countAccepted(0, 1, "1"));
@@ -203,6 +204,51 @@ class SubmissionQueueTest extends ClusterTest {
         "the queue is empty",
         TIMEOUT,
         () -> cluster.getNode(0).getStatus().pendingProposalCount() == 0);
+  }
+
+  @Test
+  void proposalsThatOnlyAwaitAFinalizationCauseNoRefusal() {
+    start(createOptions(1, 4));
+    for (int step = 0; step < 40; step++) {
+      assertEquals(10, countAccepted(0, 10, "1"));
+      cluster.advanceTime(Duration.ofMillis(250));
+    }
+    Predicate<Message> isDropped = matchNewFinalizations();
+    cluster.getNetwork().setFilter((_, _, message) -> !isDropped.test(message));
+    assertEquals(250, countAccepted(0, 250, "1"));
+    cluster.advanceTime(Duration.ofMillis(1_100));
+
+    assertEquals(250, cluster.getNode(0).getStatus().pendingProposalCount());
+    assertEquals(10, countAccepted(0, 10, "1"));
+  }
+
+  @Test
+  void anOverdueBacklogGetsMoreTurnsThanNewerOnes() {
+    start(createOptions(1, 4).setConfig(Configs.createWithInterval(300)));
+    for (int memberIndex = 0; memberIndex < SimulatedCluster.MEMBER_COUNT; memberIndex++) {
+      for (SimulatedNode node : cluster.getNodes()) {
+        List<SignedProposal> proposals = createProposals(memberIndex, 250, "1");
+        node.execute(replica -> proposals.forEach(replica::submitProposal));
+      }
+      cluster.advanceTime(Duration.ofMillis(memberIndex == 0 ? 400 : 0));
+    }
+    advanceSeconds(2);
+
+    List<SignedProposal> secondFullBatch =
+        cluster.getInvariants().getBlocks().stream()
+            .map(Block::listProposals)
+            .filter(batch -> batch.size() > 1_000)
+            .skip(1)
+            .findFirst()
+            .orElseThrow();
+    long overdueCount =
+        secondFullBatch.stream()
+            .filter(
+                signed -> signed.proposal().memberId().equals(SimulatedCluster.formatMemberId(0)))
+            .count();
+    assertTrue(
+        overdueCount > secondFullBatch.size() / 5 && overdueCount < secondFullBatch.size() / 2,
+        overdueCount + " of " + secondFullBatch.size());
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.SequencedCollection;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** A queue in which flows take turns, so that a flow that floods delays only its own items. */
 public final class FairQueue<K, T> {
@@ -43,6 +44,11 @@ public final class FairQueue<K, T> {
 
   public Optional<T> findOldest(K flow) {
     return Optional.ofNullable(itemsByFlow.get(flow)).map(SequencedCollection::getFirst);
+  }
+
+  /** Returns the oldest item of each flow. */
+  public Stream<T> streamOldest() {
+    return itemsByFlow.values().stream().map(SequencedCollection::getFirst);
   }
 
   /** Removes up to {@code maxCount} items of the flow that has waited longest for a turn. */

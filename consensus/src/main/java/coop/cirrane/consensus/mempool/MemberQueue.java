@@ -2,10 +2,14 @@ package coop.cirrane.consensus.mempool;
 
 import com.google.common.collect.Iterables;
 import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.LedgerState;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One member's proposals that this node has accepted and no final block holds. The rate at which
@@ -22,7 +26,13 @@ final class MemberQueue {
 
   private static final long IDLE_TIMEOUT_MS = 5_000;
   private static final int BURST_IN_FLIGHT_COUNT = 256;
-  private static final int MIN_QUEUE_LIMIT = 32;
+  private static final int MIN_IN_FLIGHT_COUNT = 32;
+
+  /** With {@link #TARGET_WAIT_MS} at the drain rate, the unopened proposals of a backlog. */
+  private static final int MIN_QUEUE_LIMIT = 16;
+
+  /** Well below the wait at which a node objects to its leader. */
+  private static final long TARGET_WAIT_MS = 500;
 
   /** An interval without an opened proposal is a stall, which extends the queue up to this time. */
   private static final long MAX_STALL_MS = 10_000;
@@ -78,6 +88,15 @@ final class MemberQueue {
   /** The proposals that stalls have added to the limit. */
   private double stallAllowance;
 
+  /** Whether a proposal has waited for an interval, and waits have stayed long since. */
+  private boolean isLimited;
+
+  /** The block whose chain holds the first {@link #openedCount} proposals. */
+  private Digest tipHash = Digest.ZERO;
+
+  private int openedCount;
+  private @Nullable Pending firstUnopened;
+
   MemberQueue(long nowMs) {
     intervalStartMs = nowMs;
     progressMs = nowMs;
@@ -99,11 +118,30 @@ final class MemberQueue {
     return size() == 0 && nowMs - progressMs > IDLE_TIMEOUT_MS;
   }
 
-  /** The queue holds one interval at the drain rate, and a burst of any size for as long. */
-  boolean isFull(long nowMs) {
-    return size()
-            >= MIN_QUEUE_LIMIT + scaleDrainRate(RATE_INTERVAL_MS) + computeStallAllowance(nowMs)
-        && isDelayed(nowMs);
+  /**
+   * The queue holds a burst of any size for one interval, and then only its target, until the
+   * backlog has ended. Proposals that only await a finalization are no backlog.
+   */
+  boolean isFull(long nowMs, Supplier<LedgerState> getTip) {
+    if (!isLimited && !isDelayed(nowMs)) {
+      return false;
+    }
+    findFirstUnopened(getTip.get());
+    long waitMs = firstUnopened == null ? 0 : nowMs - firstUnopened.acceptedMs;
+    isLimited = waitMs > (isLimited ? TARGET_WAIT_MS * 3 / 4 : RATE_INTERVAL_MS);
+    return isLimited
+        && size() - openedCount
+            >= MIN_QUEUE_LIMIT + scaleDrainRate(TARGET_WAIT_MS) + computeStallAllowance(nowMs);
+  }
+
+  /** Leaders open one node's proposals of a member in order, except for urgent ones. */
+  private void findFirstUnopened(LedgerState tip) {
+    if (!tip.blockHash().equals(tipHash)) {
+      tipHash = tip.blockHash();
+      openedCount =
+          (int) streamAll().takeWhile(pending -> tip.containsProposal(pending.proposal)).count();
+      firstUnopened = Iterables.get(proposals, openedCount, null);
+    }
   }
 
   private boolean isDelayed(long nowMs) {
@@ -132,12 +170,14 @@ final class MemberQueue {
     }
     Pending pending = new Pending(signed, this, nowMs, signed.proposal().deadlineMs() - wallTimeMs);
     proposals.add(pending);
+    firstUnopened = firstUnopened == null ? pending : firstUnopened;
     byteCount += ProposalPool.estimateByteCount(signed);
     return pending;
   }
 
   void remove(Pending pending) {
     proposals.remove(pending);
+    tipHash = Digest.ZERO;
     byteCount -= ProposalPool.estimateByteCount(pending.proposal);
   }
 
@@ -167,7 +207,8 @@ final class MemberQueue {
    * many urgent ones follow, since a backlog can outlast a short deadline.
    */
   Iterable<Pending> getInFlight(long nowMs) {
-    int count = getDrainedCount() + (isDelayed(nowMs) ? MIN_QUEUE_LIMIT : BURST_IN_FLIGHT_COUNT);
+    int count =
+        getDrainedCount() + (isDelayed(nowMs) ? MIN_IN_FLIGHT_COUNT : BURST_IN_FLIGHT_COUNT);
     Iterable<Pending> urgent =
         Iterables.filter(Iterables.skip(proposals, count), pending -> pending.isUrgent(nowMs));
     return Iterables.concat(Iterables.limit(proposals, count), Iterables.limit(urgent, count));

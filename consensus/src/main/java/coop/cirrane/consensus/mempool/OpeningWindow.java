@@ -27,7 +27,11 @@ final class OpeningWindow {
   /** Members exceed their shares only while the blocks that are not final hold less than this. */
   private static final double SPARE_LATENCY_MS = 100;
 
-  /** A block that took the whole window would keep a busy leader silent for a timeout. */
+  /**
+   * A block opens at most this fraction of the recent proposals. Batches therefore grow while
+   * blocks are under 200 ms apart, and shrink beyond that, whatever takes the leader's time. Longer
+   * views would cost heartbeats, and then escalations.
+   */
   private static final int MIN_BLOCK_COUNT = 3;
 
   /** The unit of load is one proposal of about the usual size. */
@@ -49,6 +53,7 @@ final class OpeningWindow {
   private final double targetLatencyMs;
 
   private double recentLoad;
+  private double recentProposalCount;
   private long lastCommitMs = ReplicaContext.NEVER_MS;
 
   OpeningWindow(BlockTree tree, int configuredIntervalMs) {
@@ -58,8 +63,9 @@ final class OpeningWindow {
   }
 
   void onCommitted(Block block, long nowMs) {
-    recentLoad *= StrictMath.exp((lastCommitMs - nowMs) / targetLatencyMs);
-    recentLoad += computeLoad(block);
+    double decay = StrictMath.exp((lastCommitMs - nowMs) / targetLatencyMs);
+    recentLoad = recentLoad * decay + computeLoad(block);
+    recentProposalCount = recentProposalCount * decay + block.header().batchSize();
     lastCommitMs = nowMs;
   }
 
@@ -92,7 +98,7 @@ final class OpeningWindow {
     int pendingLoad = pendingBlocks.stream().mapToInt(OpeningWindow::computeLoad).sum();
     double minLoad = Tuning.MIN_OPENING_WINDOW * targetLatencyMs / MIN_TARGET_LATENCY_MS;
     int window = (int) Math.max(minLoad, recentLoad);
-    int maxCount = window / MIN_BLOCK_COUNT;
+    int maxCount = (int) Math.max(minLoad, recentProposalCount) / MIN_BLOCK_COUNT;
     if (window - pendingLoad < maxCount) {
       maxCount =
           Math.min(maxCount, Math.max(window - pendingLoad, countFreeReserve(pendingBlocks)));

@@ -84,7 +84,7 @@ final class ProposalOutbox {
               + " proposals and has no space for member "
               + memberId);
     }
-    if (queue.isFull(nowMs)) {
+    if (queue.isFull(nowMs, () -> router.get().getTipState())) {
       return refuse(
           "%s proposals of member %s wait for a block, the oldest for %s ms"
               .formatted(queue.size(), memberId, nowMs - queue.getOldest().acceptedMs));

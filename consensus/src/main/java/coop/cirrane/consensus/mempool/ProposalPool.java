@@ -19,6 +19,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
@@ -28,8 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The proposals that wait for this node's blocks. Members take turns in each block, so one that
- * floods delays only its own proposals. A dropped proposal is resent by the node that accepted it.
- * See journal/fair-admission.md.
+ * floods delays only its own proposals. Every second turn goes to the oldest overdue one, so that a
+ * backlog which a node accepted before an overload drains in time. A dropped proposal is resent by
+ * the node that accepted it. See journal/fair-admission.md.
  */
 public final class ProposalPool {
   /** The same for a leader's pool and for an accepting node's queue. */
@@ -43,6 +46,9 @@ public final class ProposalPool {
   /** Among few members, a busy one has more than a third of an ordinary load. */
   private static final double MAX_RATIO_TO_MEAN_MEMBER = 4;
 
+  /** A proposal that has waited this long has missed a block, and gets extra turns. */
+  private static final long OVERDUE_WAIT_MS = 250;
+
   /** Leaves the other half of a body to ballots. */
   private static final int MAX_SELECTED_BYTES = Limits.MAX_BODY_BYTES / 2;
 
@@ -53,9 +59,13 @@ public final class ProposalPool {
   public static final long EMPTY_BLOCK_INTERVAL_MS = 5_000;
 
   /** A proposal whose signature is unchecked, so its member is only the sender's claim. */
-  private record Received(int senderIndex, SignedProposal proposal) {
+  private record Received(int senderIndex, SignedProposal proposal, long arrivalMs) {
     long getDeadlineMs() {
       return proposal.proposal().deadlineMs();
+    }
+
+    String getMemberId() {
+      return proposal.proposal().memberId();
     }
 
     /** Ignores the signature, so that a sender cannot queue one proposal under many. */
@@ -152,9 +162,10 @@ public final class ProposalPool {
 
   void addProposals(int senderIndex, List<SignedProposal> proposals) {
     long wallTimeMs = context.replica.host().getWallTimeMs();
+    long nowMs = context.getNowMs();
     for (SignedProposal signed : proposals) {
       if (signed.proposal().deadlineMs() < wallTimeMs) {
-        addLateProposal(new Received(senderIndex, signed));
+        addLateProposal(new Received(senderIndex, signed, nowMs));
         continue;
       }
       String memberId = signed.proposal().memberId();
@@ -164,7 +175,7 @@ public final class ProposalPool {
           receivedByteCount < MAX_QUEUED_BYTES && senderByteCount < MAX_QUEUED_BYTES / 4;
       if ((isWithinShare || hasSpace)
           && context.epoch.snapshot().findMember(memberId).isPresent()) {
-        enqueue(new Received(senderIndex, signed));
+        enqueue(new Received(senderIndex, signed, nowMs));
       }
     }
     if (hasProposals()) {
@@ -181,8 +192,7 @@ public final class ProposalPool {
 
   private void enqueue(Received received) {
     if (queuesByMember
-        .computeIfAbsent(
-            received.proposal().proposal().memberId(), _ -> new FairQueue<>(LinkedHashSet::new))
+        .computeIfAbsent(received.getMemberId(), _ -> new FairQueue<>(LinkedHashSet::new))
         .add(received.senderIndex(), received)) {
       addReceivedBytes(received.senderIndex(), estimateByteCount(received.proposal()));
     }
@@ -320,33 +330,76 @@ public final class ProposalPool {
     List<Received> selected = new ArrayList<>();
     Map<String, FairQueue<Integer, Received>> servedQueues = new LinkedHashMap<>();
     OpeningWindow.Allowance allowance = window.computeAllowance(parent);
+    // The oldest of each member and sender. A regular turn may have taken one since.
+    Queue<Received> overdue = new PriorityQueue<>(Comparator.comparingLong(Received::arrivalMs));
+    queuesByMember.values().stream()
+        .flatMap(FairQueue::streamOldest)
+        .filter(this::isOverdue)
+        .forEach(overdue::add);
     while (!queuesByMember.isEmpty()
         && staged.size() + selected.size() < allowance.maxCount()
         && stagedByteCount < MAX_SELECTED_BYTES) {
-      var turn = queuesByMember.pollFirstEntry();
-      int share = stagedSharesByMember.getOrDefault(turn.getKey(), 0);
       int takenCount = staged.size() + selected.size();
-      if (Math.max(share, takenCount) >= allowance.spareCount()
-          && share >= Math.max(minMemberShare, (takenCount - share) * maxShareRatio)) {
-        servedQueues.put(turn.getKey(), turn.getValue());
+      Received oldest = takenCount % 2 == 1 ? overdue.peek() : null;
+      Received received;
+      if (oldest != null && isWithinShare(oldest.getMemberId(), takenCount, allowance)) {
+        String memberId = oldest.getMemberId();
+        received =
+            removeOldest(
+                queuesByMember.containsKey(memberId) ? queuesByMember : servedQueues, overdue);
+      } else {
+        var turn = queuesByMember.pollFirstEntry();
+        if (!isWithinShare(turn.getKey(), takenCount, allowance)) {
+          servedQueues.put(turn.getKey(), turn.getValue());
+          continue;
+        }
+        received = turn.getValue().removeTurn(1).getFirst();
+        if (!turn.getValue().isEmpty()) {
+          queuesByMember.put(turn.getKey(), turn.getValue());
+        }
+      }
+      if (received == null) {
         continue;
       }
-      Received received = turn.getValue().removeTurn(1).getFirst();
       SignedProposal signed = received.proposal();
       addReceivedBytes(received.senderIndex(), -estimateByteCount(signed));
       if (received.getDeadlineMs() < timestampMs) {
         addLateProposal(received);
       } else if (!context.isIgnored(received.senderIndex()) && !parent.containsProposal(signed)) {
         selected.add(received);
-        stagedSharesByMember.put(turn.getKey(), share + computeShareCost(signed));
+        stagedSharesByMember.merge(received.getMemberId(), computeShareCost(signed), Integer::sum);
         stagedByteCount += signed.proposal().byteCount();
-      }
-      if (!turn.getValue().isEmpty()) {
-        queuesByMember.put(turn.getKey(), turn.getValue());
       }
     }
     queuesByMember.putAll(servedQueues);
     return selected;
+  }
+
+  private boolean isWithinShare(
+      String memberId, int takenCount, OpeningWindow.Allowance allowance) {
+    int share = stagedSharesByMember.getOrDefault(memberId, 0);
+    return Math.max(share, takenCount) < allowance.spareCount()
+        || share < Math.max(minMemberShare, (takenCount - share) * maxShareRatio);
+  }
+
+  /** Removes the next proposal of the member and sender at the head of {@code overdue}, if any. */
+  private @Nullable Received removeOldest(
+      Map<String, FairQueue<Integer, Received>> queues, Queue<Received> overdue) {
+    Received head = overdue.remove();
+    FairQueue<Integer, Received> queue = queues.get(head.getMemberId());
+    Received oldest = queue == null ? null : queue.findOldest(head.senderIndex()).orElse(null);
+    if (queue != null && oldest != null) {
+      queue.remove(head.senderIndex(), oldest);
+      queue.findOldest(head.senderIndex()).filter(this::isOverdue).ifPresent(overdue::add);
+      if (queue.isEmpty()) {
+        queues.remove(head.getMemberId());
+      }
+    }
+    return oldest;
+  }
+
+  private boolean isOverdue(Received received) {
+    return context.getNowMs() - received.arrivalMs() >= OVERDUE_WAIT_MS;
   }
 
   /** A large proposal takes the share of several small ones. */

@@ -124,14 +124,14 @@ final class BlockPacer {
    * Takes the start of a block, and returns whether this node has been much slower than the leaders
    * before it for several blocks. One late block counts no more than an interval.
    */
-  boolean updateLag(long usualGapMs) {
+  boolean updateLag(long usualGapMs, boolean isPaceComparable) {
     long intervalMs = getBlockIntervalMs();
     long toleratedMs =
         Math.max(
             Math.max(usualGapMs, Tuning.PROMPT_NOTARIZATION_MS / 2) * 3 / 2,
             getSpacingMs(0) * 5 / 4);
     lagMs =
-        hasWaited
+        hasWaited || !isPaceComparable
             ? 0
             : Math.max(
                 0, lagMs + Math.min(intervalMs, context.getNowMs() - lastBuiltMs - toleratedMs));

@@ -7,6 +7,7 @@ import coop.cirrane.consensus.host.LeaderTargets;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.mempool.Mempool;
+import coop.cirrane.consensus.pacing.Availability;
 import coop.cirrane.consensus.pacing.BlockClock;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.SubmittedRecord;
@@ -44,6 +45,7 @@ public final class Proposer {
   private final BlockTree tree;
   private final Voter voter;
   private final Pacemaker pacemaker;
+  private final Availability availability;
   private final BlockClock clock;
   private final BlockPacer pacer;
   private final Mempool mempool;
@@ -57,6 +59,7 @@ public final class Proposer {
   private long endedTermWindow = -1;
 
   private boolean isSigning;
+  private boolean hasInheritedBacklog;
 
   private long wakeUpMs = Long.MAX_VALUE;
 
@@ -71,6 +74,7 @@ public final class Proposer {
       BlockTree tree,
       Voter voter,
       Pacemaker pacemaker,
+      Availability availability,
       BlockClock clock,
       InputPipeline pipeline,
       ConsentCollector consents) {
@@ -79,6 +83,7 @@ public final class Proposer {
     this.tree = tree;
     this.voter = voter;
     this.pacemaker = pacemaker;
+    this.availability = availability;
     this.clock = clock;
     pacer = new BlockPacer(context, certificates);
     mempool = pipeline.getMempool();
@@ -168,6 +173,7 @@ public final class Proposer {
             : null;
     if (previous == null) {
       pacer.startTerm(pacemaker.getPace().getUsualGapMs());
+      hasInheritedBacklog = availability.isOverloaded();
     }
     pacer.measureNotarizations();
     long view = previous == null ? currentView : previous.view() + 1;
@@ -264,13 +270,13 @@ public final class Proposer {
       }
       return;
     }
-    if (!isWokenUp) {
+    if (!isWokenUp || (pipeline.hasOverdueRecords() && allowsInputs(parent))) {
       scheduleWakeUp(0);
       return;
     }
     boolean allowsInputs = allowsInputs(parent);
     BlockDraft draft = pipeline.startBlock(state, view, timestampMs, allowsInputs);
-    boolean isTooSlow = pacer.updateLag(pacemaker.getPace().getUsualGapMs());
+    boolean isTooSlow = pacer.updateLag(pacemaker.getPace().getUsualGapMs(), isPaceComparable());
     long spacingMs = pacer.estimateSpacingMs(unnotarizedCount);
     boolean isTimeOver =
         isTooSlow
@@ -297,6 +303,15 @@ public final class Proposer {
             view + 1, isTooSlow ? "this node cannot keep the pace" : Pacemaker.HANDOVER_REASON);
       }
     }
+  }
+
+  /**
+   * In an overload a successor would have the same load, and cold code. A new leader that inherited
+   * no backlog may be the cause of one.
+   */
+  private boolean isPaceComparable() {
+    return !availability.isOverloaded()
+        || (!hasInheritedBacklog && pacemaker.getTermWorkMs() < 2 * Tuning.TERM_WORK_MS);
   }
 
   /**

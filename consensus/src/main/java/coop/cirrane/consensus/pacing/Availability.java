@@ -45,6 +45,10 @@ public final class Availability {
     return backlog.hasBacklog();
   }
 
+  public boolean isOverloaded() {
+    return backlog.isOverloaded();
+  }
+
   /** Takes an overdue input of this node in a backlog, which shows that it has not drained. */
   public void renewBacklog() {
     backlog.renewBacklog();

@@ -7,14 +7,30 @@ import coop.cirrane.core.block.BlockHeader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Notices that large blocks are committed late. A change of leader adds to such a backlog, so this
- * node then avoids causing one. See journal/leader-terms.md.
+ * Notices that blocks are full, or large and committed late. A change of leader adds to such a
+ * backlog, so this node then avoids causing one. See journal/leader-terms.md.
  */
 public final class BacklogMonitor {
   private static final int MIN_MEAN_BLOCK_BYTES = 32 << 10;
 
+  /** What the least opening window gives a block. */
+  private static final int FULL_BATCH_SIZE = Tuning.MIN_OPENING_WINDOW / 3;
+
+  /** So many full batches in a row show a backlog that waits for blocks, and delays no commit. */
+  private static final int MIN_FULL_BATCH_COUNT = 3;
+
+  private static final double RECENT_RATE_MS = 4_000;
+  private static final double USUAL_RATE_MS = 60_000;
+
   private final ReplicaContext replica;
   private double meanByteCount;
+  private long fullBatchCount;
+
+  /** The committed bytes per ms, averaged over about the two times above. */
+  private double recentByteRate;
+
+  private double usualByteRate;
+  private long committedMs = ReplicaContext.NEVER_MS;
   private long backlogMs = ReplicaContext.NEVER_MS;
   private @Nullable BlockHeader parent;
 
@@ -24,11 +40,25 @@ public final class BacklogMonitor {
 
   public void onCommitted(Block block) {
     meanByteCount += (block.getBodyByteCount() - meanByteCount) / Tuning.AVERAGED_STEP_COUNT;
+    fullBatchCount = block.header().batchSize() >= FULL_BATCH_SIZE ? fullBatchCount + 1 : 0;
+    recentByteRate = updateRate(recentByteRate, RECENT_RATE_MS, block);
+    usualByteRate = updateRate(usualByteRate, USUAL_RATE_MS, block);
+    committedMs = replica.getNowMs();
     long ageMs = replica.host().getWallTimeMs() - getWaitStartMs(block.header());
     parent = block.header();
-    if (ageMs >= replica.config().viewTimeoutMs()) {
+    if (ageMs >= replica.config().viewTimeoutMs() || fullBatchCount >= MIN_FULL_BATCH_COUNT) {
       renewBacklog();
     }
+  }
+
+  private double updateRate(double rate, double averagedMs, Block block) {
+    return rate * StrictMath.exp((committedMs - replica.getNowMs()) / averagedMs)
+        + block.getBodyByteCount() / averagedMs;
+  }
+
+  /** Returns whether the load explains slow blocks, since the chain moves about as much as ever. */
+  boolean isOverloaded() {
+    return hasBacklog() && 3 * recentByteRate >= 2 * usualByteRate;
   }
 
   /** Has no effect unless the recent blocks are large. */

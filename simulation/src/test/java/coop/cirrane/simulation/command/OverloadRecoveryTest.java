@@ -3,6 +3,7 @@ package coop.cirrane.simulation.command;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import coop.cirrane.consensus.Replica;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.simulation.cluster.ClusterOptions;
@@ -16,11 +17,13 @@ import coop.cirrane.simulation.cluster.VotePattern;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Changes of leader must not sustain the backlog of an overload. The cores are slow, so that few
- * nodes at a low rate are as busy as 600 under delayed votes. See journal/leader-terms.md.
+ * An overload must cause no change of leader, and one that happens anyway no further one. The cores
+ * are slow, so that few nodes at a low rate are as busy as 600 under delayed votes. See
+ * journal/leader-terms.md.
  */
 class OverloadRecoveryTest {
   private static final int NODE_COUNT = 16;
@@ -40,18 +43,23 @@ class OverloadRecoveryTest {
   private int leaderChangeCount;
   private int refusedCount;
 
-  @Test
-  void oneLeaderStaysAfterAnOverload() {
+  @ParameterizedTest(name = "leaderYields={0}")
+  @ValueSource(booleans = {false, true})
+  void anOverloadEndsNoTermAndLeavesNoBacklog(boolean leaderYields) {
     startCluster();
     offerLoad(NORMAL_RATE, Duration.ofSeconds(4));
     offerLoad(3 * NORMAL_RATE, Duration.ofSeconds(4));
-    assertTrue(leaderChangeCount > 0 && refusedCount > 0, "the rate caused no overload");
-    offerLoad(NORMAL_RATE, Duration.ofSeconds(8));
+    if (leaderYields) {
+      leader.execute(Replica::yieldLeadership);
+    }
+    offerLoad(3 * NORMAL_RATE, Duration.ofSeconds(4));
+    assertTrue(refusedCount > 0, "the rate caused no overload");
+    offerLoad(NORMAL_RATE, Duration.ofSeconds(5));
 
     offerLoad(NORMAL_RATE, Duration.ofSeconds(4));
 
-    assertEquals(0, leaderChangeCount, "changes of leader from 8 to 12 s after the overload");
-    assertEquals(0, refusedCount, "refusals from 8 to 12 s after the overload");
+    assertEquals(leaderYields ? 1 : 0, leaderChangeCount, "changes of leader");
+    assertEquals(0, refusedCount, "refusals from 5 to 9 s after the overload");
   }
 
   private void startCluster() {
@@ -86,9 +94,8 @@ class OverloadRecoveryTest {
     cluster.getEvents().schedule(20, this::updateLeaderSpeed);
   }
 
-  /** Resets the counters, and submits {@code rate} proposals per second. */
+  /** Resets the count of refusals, and submits {@code rate} proposals per second. */
   private void offerLoad(int rate, Duration duration) {
-    leaderChangeCount = 0;
     refusedCount = 0;
     EventQueue events = cluster.getEvents();
     SplittableRandom random = cluster.getRandom();
