@@ -89,9 +89,7 @@ final class EmulatedVoters {
 
     RangeChoices takeDueWords(long lastIndex) {
       RangeChoices.Builder builder = new RangeChoices.Builder();
-      for (int count = 0;
-          firstDueIndex <= lastDueIndex;
-          firstDueIndex++) {
+      for (int count = 0; firstDueIndex <= lastDueIndex; firstDueIndex++) {
         int slot = (int) (firstDueIndex % RING_WORD_COUNT);
         if (dueWords[slot] != 0) {
           if (count == MAX_WORDS_PER_RECORD || firstDueIndex > lastIndex) {
