@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import org.pcollections.PSortedMap;
 import org.pcollections.PSortedSet;
@@ -27,6 +28,7 @@ public final class InMemoryLedgerStore implements LedgerStore {
 
   private long readBlockByteCount;
   private long readRowByteCount;
+  private final AtomicLong scanCount = new AtomicLong();
 
   /** Small, so that tests reach the index rows, and hundreds of simulated nodes fit one heap. */
   public static final MemoryLimits DEFAULT_LIMITS =
@@ -208,6 +210,7 @@ public final class InMemoryLedgerStore implements LedgerStore {
 
   @Override
   public void scanState(byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
+    scanCount.incrementAndGet();
     openSnapshot()
         .scanState(
             fromKey,
@@ -228,6 +231,10 @@ public final class InMemoryLedgerStore implements LedgerStore {
 
   public synchronized long getReadRowByteCount() {
     return readRowByteCount;
+  }
+
+  public long getScanCount() {
+    return scanCount.get();
   }
 
   public synchronized long getReadBlockByteCount() {

@@ -162,8 +162,7 @@ public final class EngineState implements LedgerState {
     if (minDeadlineMs < timestampMs) {
       long endMs = timestampMs + EXPIRY_LOOKAHEAD_MS;
       List<byte[]> keys =
-          EngineKeys.listKeys(
-              overlay,
+          overlay.listKeys(
               EngineKeys.EXPIRY.createKey(Math.max(minDeadlineMs, getCursors().expiryFloorMs)),
               EngineKeys.EXPIRY.createKey(endMs),
               1);
@@ -269,7 +268,7 @@ public final class EngineState implements LedgerState {
   /** Like {@link #checkRecord}, with what a leader needs to schedule the record. */
   public RecordAssessment assessRecord(RangeRecord record, long timestampMs) {
     long blockTimeMs = Math.max(timestampMs, timestampMs());
-    ResolvedRecord resolved = new ResolvedRecord(this, pages.getReader(blockTimeMs), record);
+    ResolvedRecord resolved = new ResolvedRecord(this, pages.getReader(blockTimeMs), record, null);
     if (resolved.findRefusal() != null) {
       return resolved.createAssessment(resolved.findRefusal(), false, blockTimeMs);
     }

@@ -32,6 +32,7 @@ final class RecordCounter {
   private final Map<TokenBucket, SignerBudgets> tokens = new EnumMap<>(TokenBucket.class);
   private final Set<TokenBucket> chargedBuckets = EnumSet.noneOf(TokenBucket.class);
   private final List<RangeRecord> skippingRecords = new ArrayList<>();
+  private @Nullable ResolvedRecord lastRecord;
   private int withdrawalCount;
   private long ballotCount;
 
@@ -44,7 +45,8 @@ final class RecordCounter {
 
   /** Counts the record, or changes nothing and returns why the block cannot hold it. */
   @Nullable RecordRefusal addRecord(RangeRecord record) {
-    ResolvedRecord resolved = new ResolvedRecord(parent, pages, record);
+    ResolvedRecord resolved = new ResolvedRecord(parent, pages, record, lastRecord);
+    lastRecord = resolved;
     if (resolved.findRefusal() != null) {
       return resolved.findRefusal();
     }

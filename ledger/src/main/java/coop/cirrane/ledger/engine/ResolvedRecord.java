@@ -1,5 +1,6 @@
 package coop.cirrane.ledger.engine;
 
+import com.google.common.primitives.Longs;
 import coop.cirrane.core.range.Anchor;
 import coop.cirrane.core.range.ChoiceWords;
 import coop.cirrane.core.range.RangeChoices;
@@ -32,6 +33,7 @@ final class ResolvedRecord {
   private PageEditor[] pairPages;
 
   private int[] pairListIndexes;
+  private long[] recordedWords;
   private int pairCount;
   private int pageCount;
   private boolean hasNumberWithoutPage;
@@ -42,11 +44,15 @@ final class ResolvedRecord {
   private long unchargedColdLoad;
   private @Nullable RecordRefusal refusal;
 
-  ResolvedRecord(EngineState parent, PageEdits pages, RangeRecord record) {
+  /** Takes over the arrays of {@code previous}, which must not be used again. */
+  ResolvedRecord(
+      EngineState parent, PageEdits pages, RangeRecord record, @Nullable ResolvedRecord previous) {
     this.record = record;
     choices = record.choices();
-    pairPages = new PageEditor[choices.wordCount() + choices.wordCount() / 8 + 2];
-    pairListIndexes = new int[pairPages.length];
+    int capacity = choices.wordCount() + choices.wordCount() / 8 + 2;
+    pairPages = previous == null ? new PageEditor[capacity] : previous.pairPages;
+    pairListIndexes = previous == null ? new int[capacity] : previous.pairListIndexes;
+    recordedWords = previous == null ? new long[0] : previous.recordedWords;
     nodeIndexes = record.attestation().listNodeIndexes(parent.epoch().snapshot());
     refusal = checkAnchor(parent, pages);
     if (refusal == null) {
@@ -189,7 +195,8 @@ final class ResolvedRecord {
 
   PageEditor.Gain findGain(int nodeIndex) {
     PageEditor.Gain gain = PageEditor.Gain.NONE;
-    for (int pair = 0; pair < pairCount; pair++) {
+    // The newest proposals are the likeliest to be open.
+    for (int pair = pairCount - 1; pair >= 0; pair--) {
       PageEditor page = pairPages[pair];
       if (gain == PageEditor.Gain.NONE || page.hasOpenProposals()) {
         PageEditor.Gain found = page.findGain(nodeIndex, getWordIndex(pair), getWord(pair));
@@ -245,10 +252,17 @@ final class ResolvedRecord {
 
   /** Returns the result of {@link PageEditor#addBallots} for all words together. */
   int addBallots(int nodeIndex) {
+    // Nearly each page misses the CPU's caches. In a loop without other branches, these overlap.
+    recordedWords = Longs.ensureCapacity(recordedWords, pairCount, pairCount);
+    for (int pair = 0; pair < pairCount; pair++) {
+      recordedWords[pair] = pairPages[pair].findRecordedWord(nodeIndex, getWordIndex(pair));
+    }
     int addedCount = 0;
     int sign = 0;
     for (int pair = 0; pair < pairCount; pair++) {
-      int result = pairPages[pair].addBallots(nodeIndex, getWordIndex(pair), getWord(pair));
+      int result =
+          pairPages[pair].addBallots(
+              nodeIndex, getWordIndex(pair), getWord(pair), recordedWords[pair]);
       sign |= result >> 31;
       addedCount += result ^ (result >> 31);
     }

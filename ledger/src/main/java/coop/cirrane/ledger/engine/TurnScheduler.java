@@ -102,8 +102,7 @@ final class TurnScheduler {
 
   private void processDeadlines(WorkBudget budget) {
     List<byte[]> keys =
-        EngineKeys.listKeys(
-            parent.overlay,
+        parent.overlay.listKeys(
             EngineKeys.EXPIRY.createKey(cursors.expiryFloorMs),
             EngineKeys.EXPIRY.createKey(timestampMs),
             budget.getMaxTurnCount());

@@ -185,16 +185,22 @@ public final class PageEditor implements PageView {
         retired[word]);
   }
 
+  /** Like {@link #getRecordedWord}, but returns blanks for a word before the page. */
+  public long findRecordedWord(int nodeIndex, long wordIndex) {
+    int word = (int) (wordIndex - firstWordIndex);
+    return wordIndex < firstWordIndex ? 0 : getTally().getWord(nodeIndex, word);
+  }
+
   /**
    * Adds the ballots that the tally lacks, and returns their number. The result is its bitwise
-   * complement if the word also contradicts a counted ballot.
+   * complement if the word also contradicts a counted ballot. {@code recorded} is the result of
+   * {@link #findRecordedWord}.
    */
-  public int addBallots(int nodeIndex, long wordIndex, long choices) {
+  public int addBallots(int nodeIndex, long wordIndex, long choices, long recorded) {
     if (wordIndex < firstWordIndex) {
       return 0;
     }
     int word = (int) (wordIndex - firstWordIndex);
-    long recorded = getTally().getWord(nodeIndex, word);
     long offered = selectChoices(choices, getUnexpiredMarks()[word]);
     long repeated = selectChoices(offered, markBallots(recorded));
     long added = offered ^ repeated;

@@ -274,8 +274,7 @@ public final class PageEdits {
   /** Returns the next {@link HotPages#removalFloorMs}. */
   private long removeExpiredPages(Overlay overlay) {
     List<byte[]> keys =
-        EngineKeys.listKeys(
-            overlay,
+        overlay.listKeys(
             EngineKeys.REMOVAL.createKey(parent.hotPages.removalFloorMs()),
             EngineKeys.REMOVAL.createKey(timestampMs),
             MAX_REMOVALS_PER_BLOCK);

@@ -145,8 +145,7 @@ public final class PageTable {
   /** Returns the last numbers of the pages with an open proposal that end in the range. */
   public List<Long> listOpenLastNumbers(long fromNumber, long toNumber, int maxCount) {
     return Lists.transform(
-        EngineKeys.listKeys(
-            overlay,
+        overlay.listKeys(
             EngineKeys.OPEN_PAGE.createKey(Math.max(fromNumber, floorNumber)),
             EngineKeys.OPEN_PAGE.createKey(toNumber),
             maxCount),
@@ -164,8 +163,7 @@ public final class PageTable {
       return page;
     }
     List<byte[]> keys =
-        EngineKeys.listKeys(
-            overlay,
+        overlay.listKeys(
             EngineKeys.PAGE_STATUS.createKey(Math.max(number, floorNumber)),
             EngineKeys.PAGE_STATUS.createKey(Long.MAX_VALUE),
             1);

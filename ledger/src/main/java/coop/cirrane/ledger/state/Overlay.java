@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterators;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.ledger.table.EngineKeys;
 import coop.cirrane.ledger.table.KeyValue;
 import coop.cirrane.ledger.table.KeyVersion;
 import coop.cirrane.ledger.table.OpenedId;
@@ -182,6 +183,28 @@ public final class Overlay implements StateReader {
         Row::getValue,
         lowest -> context.table.scanState(fromKey, toKey, lowest),
         visitor);
+  }
+
+  /**
+   * Like {@link EngineKeys#listKeys}, for hashed rows. It reads the store only beyond the {@link
+   * SummaryIndex}, so only the thread of the state machine may call it.
+   */
+  public List<byte[]> listKeys(byte[] fromKey, byte[] toKey, int maxCount) {
+    if (Arrays.compareUnsigned(fromKey, toKey) >= 0 || !context.summaryIndex.coversKey(toKey)) {
+      return EngineKeys.listKeys(this, fromKey, toKey, maxCount);
+    }
+    List<byte[]> keys = new ArrayList<>();
+    scanLayers(
+        fromKey,
+        toKey,
+        Row::getValue,
+        lowest ->
+            context.summaryIndex.scanSummaries(
+                fromKey,
+                (key, summary) ->
+                    Arrays.compareUnsigned(key, toKey) < 0 && lowest.test(key, summary)),
+        (key, _) -> keys.add(key) && keys.size() < maxCount);
+    return keys;
   }
 
   /**

@@ -14,8 +14,8 @@ import java.util.function.BiPredicate;
 
 /**
  * The {@link RowSummary} of every hashed row of the finalized state up to some key, in key order.
- * It spares the sweep of {@link StateLog} the reading and hashing of rows, and shows that a new key
- * has no row. A scan that passes its end extends it, up to a memory limit. See
+ * It spares the sweep of {@link StateLog} the reading and hashing of rows, lists keys, and shows
+ * that a new key has no row. A scan that passes its end extends it, up to a memory limit. See
  * journal/packed-batches.md.
  */
 final class SummaryIndex {
@@ -38,7 +38,7 @@ final class SummaryIndex {
     pages.put(endKey, new SummaryPage());
   }
 
-  private boolean coversKey(byte[] key) {
+  boolean coversKey(byte[] key) {
     return Arrays.compareUnsigned(key, endKey) < 0;
   }
 

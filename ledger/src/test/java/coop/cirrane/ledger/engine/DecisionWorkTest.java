@@ -53,6 +53,23 @@ class DecisionWorkTest {
     assertTrue(firstCount >= 32 && firstCount <= 128, "passed " + firstCount);
   }
 
+  /** Each scan of a real store costs as much as several proposals, even if it finds no row. */
+  @Test
+  void blocksFindTheirDueAndOpenPagesWithoutAScanOfTheStore() {
+    int pageCount = 100;
+    openPages(pageCount, 1, _ -> chain.createPlainProposal(60_000));
+    long scanCount = chain.store().getScanCount();
+    int expiredCount = 0;
+
+    for (int second = 0; second < 80; second++) {
+      chain.advanceTime(1_000);
+      expiredCount += chain.commitEmptyBlock().decisions().size();
+    }
+
+    assertEquals(pageCount, expiredCount);
+    assertEquals(scanCount, chain.store().getScanCount());
+  }
+
   @Test
   void aBlockReadsABoundedAmountOfOldProposals() {
     int pageCount = 24;

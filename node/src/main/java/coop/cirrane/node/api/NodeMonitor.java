@@ -10,6 +10,7 @@ import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.range.VoterAttestation;
 import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.engine.BlockOutcome;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -62,12 +63,13 @@ final class NodeMonitor extends LedgerMonitor {
   public void onCommitted(ExecutedBlock block, Optional<Head> head) {
     Snapshot snapshot = block.epoch().snapshot();
     int selfIndex = snapshot.indexOf(nodeId);
-    long ballotCount = progress.recordedBallotCount();
+    long ballotCount =
+        progress.recordedBallotCount()
+            + (block instanceof BlockOutcome outcome ? outcome.ballotCount() : 0);
     boolean hasOwnBallot = false;
     // Blocks of rules versions 1 to 3, which a node only replays, have no records.
     for (RangeRecord record :
         block.block().hasParts() ? block.block().listRecords() : List.<RangeRecord>of()) {
-      ballotCount += (long) countSigners(record) * record.choices().countBallots();
       hasOwnBallot |= selfIndex >= 0 && hasSigner(record, snapshot, selfIndex);
     }
     progress =
@@ -86,12 +88,6 @@ final class NodeMonitor extends LedgerMonitor {
     if (TimeUnit.MILLISECONDS.toNanos(stallMs) >= QUORUM_REFRESH_INTERVAL_NS) {
       quorumRefreshTimeNs = System.nanoTime();
     }
-  }
-
-  private static int countSigners(RangeRecord record) {
-    return record.attestation() instanceof VoterAttestation.Aggregate aggregate
-        ? aggregate.signers().size()
-        : 1;
   }
 
   private static boolean hasSigner(RangeRecord record, Snapshot snapshot, int nodeIndex) {

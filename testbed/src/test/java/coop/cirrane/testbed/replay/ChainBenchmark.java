@@ -40,6 +40,7 @@ import java.util.Optional;
  * Decodes, executes and commits the chain of a directory that {@link ReplayBenchmark} has kept, on
  * real storage and without a network, so that each run does the same work. It checks each header's
  * hashes but no signature, and prints the CPU time per proposal of the last third of the blocks.
+ * With {@code --replay} it executes them as final blocks, and the decisions include the inputs.
  */
 public final class ChainBenchmark {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -50,8 +51,11 @@ public final class ChainBenchmark {
   private ChainBenchmark() {}
 
   public static void main(String[] arguments) throws IOException, InvalidBlockException {
+    boolean isReplay = arguments.length == 2 && arguments[1].equals("--replay");
     checkArgument(
-        arguments.length == 1, "expected the kept directory, got %s arguments", arguments.length);
+        arguments.length == 1 || isReplay,
+        "expected the kept directory and optionally --replay, got %s",
+        List.of(arguments));
     Path directory = Path.of(arguments[0]);
     Genesis genesis = Json.readFile(directory.resolve("genesis.json"), Genesis.class);
     Path chainFile = directory.resolve("chain");
@@ -62,7 +66,7 @@ public final class ChainBenchmark {
     try (LedgerStorage storage = openStorage(target, genesis);
         DataInputStream input =
             new DataInputStream(new BufferedInputStream(Files.newInputStream(chainFile)))) {
-      measureChain(storage, input);
+      measureChain(storage, input, isReplay);
     } finally {
       MoreFiles.deleteRecursively(target, RecursiveDeleteOption.ALLOW_INSECURE);
     }
@@ -86,7 +90,7 @@ public final class ChainBenchmark {
     }
   }
 
-  private static void measureChain(LedgerStorage storage, DataInputStream input)
+  private static void measureChain(LedgerStorage storage, DataInputStream input, boolean isReplay)
       throws IOException, InvalidBlockException {
     record Pending(ExecutedBlock executed, Optional<Head> head) {}
     Ledger ledger = storage.getLedger();
@@ -112,18 +116,25 @@ public final class ChainBenchmark {
       BlockHeader header = block.header();
       List<BodyPart> parts = block.getParts();
       timeNs = addTime(timesNs, 0, timeNs);
-      BlockExecutor executor =
-          ((EngineBuilder)
-                  ledger.startBlock(tip, header.view(), header.leaderIndex(), header.timestampMs()))
-              .executor();
-      for (BodyPart part : parts) {
-        executor.addPart(part);
+      ExecutedBlock executed;
+      if (isReplay) {
+        executed = ledger.executeFinal(block);
+      } else {
+        BlockExecutor executor =
+            ((EngineBuilder)
+                    ledger.startBlock(
+                        tip, header.view(), header.leaderIndex(), header.timestampMs()))
+                .executor();
+        for (BodyPart part : parts) {
+          executor.addPart(part);
+        }
+        timeNs = addTime(timesNs, 1, timeNs);
+        executed = executor.finish(block);
       }
-      timeNs = addTime(timesNs, 1, timeNs);
-      pending.add(new Pending(executor.finish(block), segment.findHead(block)));
+      pending.add(new Pending(executed, segment.findHead(block)));
       tip = pending.getLast().executed.state();
       timeNs = addTime(timesNs, 2, timeNs);
-      while (pending.size() > (header.closesEpoch() ? 0 : PIPELINE_DEPTH)) {
+      while (pending.size() > (isReplay || header.closesEpoch() ? 0 : PIPELINE_DEPTH)) {
         Pending next = pending.removeFirst();
         ledger.commit(next.executed, next.head);
       }
