@@ -22,23 +22,23 @@ final class EpochMessageHandler {
   void onMessage(int senderIndex, Message message) {
     switch (message) {
       case Message.BlockProposal proposal -> {
-        instance.certificateReceiver.addCertificates(senderIndex, proposal.certificates());
+        instance.certificateReceiver.queueCertificates(senderIndex, proposal.certificates());
         instance.receiver.onBlock(senderIndex, proposal);
         context.scheduleAdvance();
       }
       case Message.BlockAnnouncement announcement -> {
-        instance.certificateReceiver.addCertificates(senderIndex, announcement.certificates());
+        instance.certificateReceiver.queueCertificates(senderIndex, announcement.certificates());
         instance.relay.onAnnouncement(senderIndex, announcement);
       }
       case Message.Part part -> {
-        instance.certificateReceiver.addCertificates(senderIndex, part.certificates());
+        instance.certificateReceiver.queueCertificates(senderIndex, part.certificates());
         instance.parts.onPart(senderIndex, part);
       }
       case Message.PartRequest request -> instance.parts.onRequest(senderIndex, request);
       case Message.RelayAck ack -> instance.disseminator.onAcknowledged(senderIndex, ack.view());
       case Message.Vote vote -> onVote(senderIndex, vote);
       case Message.Certificates batch -> {
-        instance.certificateReceiver.addCertificates(senderIndex, batch.certificates());
+        instance.certificateReceiver.queueCertificates(senderIndex, batch.certificates());
         instance.certificateFetcher.continueRequest(senderIndex, batch);
       }
       case Message.Records sent -> {

@@ -120,6 +120,9 @@ final class StepLoop {
   }
 
   private void finishStep() {
+    if (instance.context.isAdvanceRequested() && instance.context.isOpen()) {
+      instance.certificateReceiver.verifyQueuedCertificates();
+    }
     Optional<ChainComparator.Fork> fork = shared.findFork();
     if (fork.isPresent()) {
       haltOnFork(fork.get());

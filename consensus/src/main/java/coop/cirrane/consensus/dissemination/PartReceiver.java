@@ -89,7 +89,7 @@ public final class PartReceiver {
     executor = new SegmentExecutor(context, certificates, tree, store);
   }
 
-  /** Requires that the certificates of {@code message} have been added. */
+  /** Requires that the certificates of {@code message} have been added or queued. */
   public void onPart(int senderIndex, Message.Part message) {
     BlockPart part = message.part();
     PartId id = part.id();

@@ -137,6 +137,10 @@ public final class EpochContext {
     }
   }
 
+  public boolean isAdvanceRequested() {
+    return isAdvanceRequested;
+  }
+
   /** Returns whether {@link #requestAdvance} was called since the last call of this method. */
   public boolean takeAdvanceRequest() {
     boolean wasRequested = isAdvanceRequested;

@@ -49,7 +49,7 @@ public final class BlockReceiver {
     this.detector = detector;
   }
 
-  /** Requires that the certificates of {@code proposal} have been added. */
+  /** Requires that the certificates of {@code proposal} have been added or queued. */
   public void onBlock(int senderIndex, Message.BlockProposal proposal) {
     SignedBlock signed = proposal.block();
     BlockHeader header = signed.block().header();

@@ -8,8 +8,11 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.NodeSet;
+import coop.cirrane.crypto.BlsCheck;
 import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.crypto.SignatureScheme;
+import java.util.ArrayList;
+import java.util.List;
 
 /** A statement signed by a commit quorum: a notarization, finalization or nullification. */
 public record Certificate(Statement statement, NodeSet signers, BlsSignature signature)
@@ -42,8 +45,26 @@ public record Certificate(Statement statement, NodeSet signers, BlsSignature sig
   }
 
   public boolean verify(SignatureScheme scheme, Epoch epoch) {
-    return signers.nodeCount() == epoch.snapshot().nodeCount()
-        && epoch.snapshot().sumWeight(signers) >= epoch.getCommitQuorum()
+    return hasQuorum(epoch)
         && epoch.verifyAggregate(scheme, signers, statement.toSignedBytes(epoch.id()), signature);
+  }
+
+  /** Returns whether {@link #verify} holds for all {@code certificates}, at a lower cost. */
+  public static boolean verifyAll(
+      SignatureScheme scheme, Epoch epoch, List<Certificate> certificates) {
+    List<BlsCheck> checks = new ArrayList<>();
+    for (Certificate each : certificates) {
+      if (!each.hasQuorum(epoch)) {
+        return false;
+      }
+      byte[] message = each.statement.toSignedBytes(epoch.id());
+      checks.add(epoch.createCheck(each.signers, message, each.signature).orElseThrow());
+    }
+    return scheme.verifyAllBls(checks);
+  }
+
+  private boolean hasQuorum(Epoch epoch) {
+    return signers.nodeCount() == epoch.snapshot().nodeCount()
+        && epoch.snapshot().sumWeight(signers) >= epoch.getCommitQuorum();
   }
 }

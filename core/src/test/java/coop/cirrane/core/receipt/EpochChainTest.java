@@ -208,6 +208,24 @@ class EpochChainTest {
                 new Statement(VoteKind.PROPOSE, 7, OTHER_HASH), signers, aggregate.signature()));
   }
 
+  private Certificate signCertificate(long view, int... signerIndexes) {
+    Statement statement = new Statement(VoteKind.NOTARIZE, view, OTHER_HASH);
+    Attestation.Aggregate aggregate =
+        signAggregate(statement.toSignedBytes(first.id()), signerIndexes);
+    return new Certificate(statement, aggregate.signers(), aggregate.signature());
+  }
+
+  @Test
+  void eachCertificateOfAListNeedsAQuorumAndItsOwnSignature() {
+    Certificate valid = signCertificate(7, 0, 1, 2);
+    Certificate next = signCertificate(8, 0, 1, 2);
+    Certificate forged = new Certificate(next.statement(), next.signers(), valid.signature());
+
+    assertTrue(Certificate.verifyAll(SCHEME, first, List.of(valid, next)));
+    assertFalse(Certificate.verifyAll(SCHEME, first, List.of(valid, forged)));
+    assertFalse(Certificate.verifyAll(SCHEME, first, List.of(valid, signCertificate(8, 0, 1))));
+  }
+
   @Test
   void headersLinkToAHeadOnlyAsConsecutiveBlocksOfItsEpoch() {
     BlockHeader parent = createChild(0, OTHER_HASH, Digest.ZERO);
