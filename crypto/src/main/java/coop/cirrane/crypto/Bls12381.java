@@ -32,6 +32,7 @@ final class Bls12381 {
   private static final int COMPRESSION_FLAG = 0x80;
   private static final long COEFFICIENT_BIT_COUNT = 96;
   private static final SecureRandom RANDOM = new SecureRandom();
+  private static final MessageHashCache SIGNED_HASHES = new MessageHashCache();
   private static final long LIMB_ALIGNMENT = 8;
   private static final byte[] NEGATED_GENERATOR =
       requireNonNull(parsePublicKey(P2.generator().neg().compress()));
@@ -71,7 +72,9 @@ final class Bls12381 {
         arena -> {
           MemorySegment scalar = copy(arena, secret);
           MemorySegment point = allocate(arena, P1_SIZE);
-          Blst.SIGN.invokeExact(point, hashToG1(arena, message, domain), scalar);
+          MemorySegment hash = hashToG1(arena, message, domain);
+          SIGNED_HASHES.addHash(message, domain, hash.toArray(JAVA_BYTE));
+          Blst.SIGN.invokeExact(point, hash, scalar);
           scalar.fill((byte) 0);
           MemorySegment encoding = allocate(arena, BlsSignature.UNCOMPRESSED_LENGTH);
           Blst.P1_SERIALIZE.invokeExact(encoding, point);
@@ -144,7 +147,11 @@ final class Bls12381 {
               return false;
             }
             Blst.P1_FROM_AFFINE.invokeExact(signature, affine);
-            MemorySegment hash = hashToG1(arena, check.message(), domain);
+            byte[] knownHash = SIGNED_HASHES.findHash(check.message(), domain);
+            MemorySegment hash =
+                knownHash != null
+                    ? copy(arena, knownHash)
+                    : hashToG1(arena, check.message(), domain);
             if (index > 0) {
               MemorySegment coefficient = copy(arena, drawCoefficient());
               Blst.P1_MULT.invokeExact(signature, signature, coefficient, COEFFICIENT_BIT_COUNT);

@@ -36,6 +36,19 @@ class BlsEdgeCaseTest {
   private final BlsSignature signature = signer.sign(MESSAGE);
 
   @Test
+  void theHashOfASignedMessageServesNoOtherMessage() {
+    // Both have the same hash code.
+    byte[] signedMessage = "Aa".getBytes(UTF_8);
+    byte[] otherMessage = "BB".getBytes(UTF_8);
+    BlsSignature otherSignature = signer.sign(otherMessage);
+    BlsSignature lastSignature = signer.sign(signedMessage);
+
+    assertTrue(SCHEME.verifyBls(List.of(key), signedMessage, lastSignature));
+    assertTrue(SCHEME.verifyBls(List.of(key), otherMessage, otherSignature));
+    assertFalse(SCHEME.verifyBls(List.of(key), otherMessage, lastSignature));
+  }
+
+  @Test
   void hashesToG1AsInRfc9380() throws IOException {
     JsonNode suite =
         new ObjectMapper().readTree(ConformanceVectors.resolveFile("hash-to-g1.json").toFile());

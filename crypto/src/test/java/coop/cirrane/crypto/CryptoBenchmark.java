@@ -61,6 +61,7 @@ class CryptoBenchmark {
           "Baseline: jblst aggregate " + count,
           100,
           () -> aggregateWithJblst(signatures).equals(sum));
+      // As for a certificate, the hash of the message is cached.
       printCost("BLS verify " + count, 100, () -> SCHEME.verifyBls(keys, MESSAGE, sum));
       printCost("Baseline: jblst verify " + count, 100, () -> verifyWithJblst(points, sum));
     }
