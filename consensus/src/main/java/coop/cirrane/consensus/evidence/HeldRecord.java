@@ -4,6 +4,7 @@ import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.evidence.EpochRecord;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.range.VoterAttestation;
+import org.jspecify.annotations.Nullable;
 
 /** Another voter's record, as one sender delivered it, with the progress of its comparison. */
 final class HeldRecord {
@@ -24,6 +25,10 @@ final class HeldRecord {
   long dueMs;
 
   int messageHash;
+
+  /** Not null while the record is held. */
+  HeldRecords.@Nullable Route route;
+
   long firstForwardedMs = Long.MAX_VALUE;
 
   /** The lowest of its numbers that is not compared with the chain, or -1 if all are. */
@@ -54,6 +59,18 @@ final class HeldRecord {
     record = signed.record();
     voterNumber = ((VoterAttestation.Single) record.attestation()).voterNumber();
     nextNumber = record.choices().firstNumber();
+  }
+
+  /** Identity, as in {@link Object}. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other;
+  }
+
+  /** The first call of the default enters the JVM's runtime. */
+  @Override
+  public int hashCode() {
+    return Long.hashCode(sequence);
   }
 
   EpochRecord toEpochRecord() {

@@ -40,12 +40,16 @@ final class HeldRecords {
       Comparator.<HeldRecord>comparingLong(held -> held.dueMs)
           .thenComparingLong(held -> held.sequence);
 
-  /** One voter's records from one sender. Its quota bounds their hash collisions. */
-  private static final class Route {
-    final Map<RangeRecord, HeldRecord> records = new LinkedHashMap<>();
+  /**
+   * One voter's records from one sender. Its quota bounds their hash collisions. An empty route
+   * stays until {@link #removeEmptyRoutes}, since the voter's next record usually follows within a
+   * block.
+   */
+  static final class Route {
+    private final Map<RangeRecord, HeldRecord> records = new LinkedHashMap<>();
 
     /** Omits the finished records. */
-    int byteCount;
+    private int byteCount;
   }
 
   private final SignatureLog log;
@@ -150,24 +154,30 @@ final class HeldRecords {
   /** Returns whether the signer's records from that sender leave no capacity for {@code added}. */
   boolean isRouteFull(HeldRecord added) {
     Route route = findRoute(added);
-    return route != null
-        && (added.isOwn
-            ? route.byteCount + added.estimateByteCount() > SubmittedRecord.MAX_BYTES_PER_SIGNER
-            : route.byteCount >= MAX_RELAYED_BYTES);
+    return route != null && isFull(route, added);
+  }
+
+  private static boolean isFull(Route route, HeldRecord added) {
+    return added.isOwn
+        ? route.byteCount + added.estimateByteCount() > SubmittedRecord.MAX_BYTES_PER_SIGNER
+        : route.byteCount >= MAX_RELAYED_BYTES;
   }
 
   /** Returns false, and changes nothing, for a copy or for a record that exceeds a quota. */
   boolean tryAddRecord(HeldRecord added) {
     int addedByteCount = added.estimateByteCount();
-    if (isRouteFull(added)
-        || containsCopy(added)
+    Route route = findRoute(added);
+    if ((route != null && (isFull(route, added) || route.records.containsKey(added.record)))
         || !getQuota(added).tryAcquire(added.senderId, addedByteCount)) {
       return false;
     }
-    Route route =
-        routesByVoter
-            .computeIfAbsent(added.voterNumber, _ -> new LinkedHashMap<>())
-            .computeIfAbsent(added.senderId, _ -> new Route());
+    if (route == null) {
+      route = new Route();
+      routesByVoter
+          .computeIfAbsent(added.voterNumber, _ -> new LinkedHashMap<>())
+          .put(added.senderId, route);
+    }
+    added.route = route;
     route.records.put(added.record, added);
     route.byteCount += addedByteCount;
     byteCount += addedByteCount;
@@ -186,7 +196,7 @@ final class HeldRecords {
 
   private void releaseQuota(HeldRecord held) {
     getQuota(held).releaseBytes(held.senderId, held.estimateByteCount());
-    requireNonNull(findRoute(held)).byteCount -= held.estimateByteCount();
+    requireNonNull(held.route).byteCount -= held.estimateByteCount();
   }
 
   /** Takes a record that needs no further work until a conflicting one appears. */
@@ -211,24 +221,28 @@ final class HeldRecords {
   /** Does nothing for a record that has been released, or was never added. */
   void releaseRecord(HeldRecord held) {
     held.isReleased = true;
-    Route route = findRoute(held);
-    if (route == null || !route.records.remove(held.record, held)) {
+    if (held.route == null) {
       return;
     }
+    held.route.records.remove(held.record);
     if (held.isFinished) {
       requireNonNull(finishedBySender.get(held.senderId)).remove(held);
     } else {
       releaseQuota(held);
     }
-    Map<String, Route> routes = requireNonNull(routesByVoter.get(held.voterNumber));
-    if (route.records.isEmpty() && routes.remove(held.senderId, route) && routes.isEmpty()) {
-      routesByVoter.remove(held.voterNumber);
-    }
+    held.route = null;
     byteCount -= held.estimateByteCount();
     recordsByMessage.remove(createKey(held.voterNumber, held.messageHash), held);
     comparedByVoter.remove(held.voterNumber, held);
     forwardedRecords.remove(held);
     getQueue(held).remove(held);
     log.removeRecord(held);
+  }
+
+  void removeEmptyRoutes() {
+    for (Map<String, Route> routes : routesByVoter.values()) {
+      routes.values().removeIf(route -> route.records.isEmpty());
+    }
+    routesByVoter.values().removeIf(Map::isEmpty);
   }
 }

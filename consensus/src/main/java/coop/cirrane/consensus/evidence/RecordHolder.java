@@ -158,6 +158,7 @@ final class RecordHolder {
 
   void runMaintenance() {
     checker.runMaintenance();
+    records.removeEmptyRoutes();
   }
 
   /** Returns records that this node first forwarded before {@code sentBeforeMs}. */

@@ -95,7 +95,7 @@ public sealed interface Message extends Encodable {
           new Records(
               epoch,
               reader.readBoolean(),
-              reader.readList(Records.MAX_RECORD_COUNT, SubmittedRecord::read));
+              SubmittedRecord.readList(reader, Records.MAX_RECORD_COUNT));
       case 5 -> new InputSubmission(epoch, Inputs.read(reader));
       case 19 -> new InputEscalation(epoch, Inputs.read(reader));
       default -> new Consent(epoch, reader.readUncompressedBlsSignature());

@@ -5,10 +5,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Encodable;
+import coop.cirrane.core.range.Anchor;
 import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.range.VoterAttestation;
 import coop.cirrane.crypto.BlsSignature;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -51,9 +54,30 @@ public record SubmittedRecord(RangeRecord record, Optional<BlsSignature> blsSign
     return OBJECT_BYTES + choices.byteCount() + BYTES_PER_WORD * choices.wordCount();
   }
 
-  static SubmittedRecord read(ByteReader reader) {
-    return new SubmittedRecord(
-        RangeRecord.read(reader), reader.readOptional(ByteReader::readUncompressedBlsSignature));
+  /**
+   * Adjacent records share an equal anchor and equal choices. Most of a relay's records differ only
+   * in their signatures, and a leader visits each of them many times.
+   */
+  static List<SubmittedRecord> readList(ByteReader reader, int maxCount) {
+    List<SubmittedRecord> records = new ArrayList<>();
+    for (int count = reader.readCount(maxCount); count > 0; count--) {
+      RangeRecord record =
+          records.isEmpty()
+              ? RangeRecord.read(reader)
+              : readNextRecord(reader, records.getLast().record);
+      records.add(
+          new SubmittedRecord(
+              record, reader.readOptional(ByteReader::readUncompressedBlsSignature)));
+    }
+    return List.copyOf(records);
+  }
+
+  private static RangeRecord readNextRecord(ByteReader reader, RangeRecord previous) {
+    Anchor anchor = Anchor.read(reader);
+    return new RangeRecord(
+        anchor.equals(previous.anchor()) ? previous.anchor() : anchor,
+        previous.choices().skipIfNext(reader) ? previous.choices() : RangeChoices.read(reader),
+        VoterAttestation.read(reader));
   }
 
   @Override

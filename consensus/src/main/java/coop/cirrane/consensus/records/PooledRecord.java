@@ -61,11 +61,9 @@ final class PooledRecord extends ReceivedRecord {
   /** The time at which it needs a block of its own. */
   long dueMs = Long.MAX_VALUE;
 
-  PooledRecord(EpochContext context, SubmittedRecord submitted, int signerIndex, int senderIndex) {
-    super(submitted, signerIndex, senderIndex, context.getNowMs());
-    key =
-        new Key(
-            getRecord().hashMessage(context.epoch.genesis().ledgerId()), signerIndex, senderIndex);
+  PooledRecord(SubmittedRecord submitted, Key key, long receivedMs) {
+    super(submitted, key.signerIndex, key.senderIndex, receivedMs);
+    this.key = key;
     ballotCount = getRecord().choices().countBallots();
   }
 

@@ -4,6 +4,7 @@ import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.SubmittedRecord;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.ledger.engine.RecordAssessment;
@@ -47,6 +48,9 @@ public final class RecordPool {
   /** By bucket and signer, when the signer may have a token again. */
   private final long[][] retryTimesMs;
 
+  /** The next record usually has its message, and so its hash. */
+  private @Nullable PooledRecord lastAdded;
+
   public RecordPool(EpochContext context) {
     this.context = context;
     table = new RecordTable(context.getNodeCount());
@@ -72,9 +76,20 @@ public final class RecordPool {
 
   private @Nullable PooledRecord addRecord(int senderIndex, SubmittedRecord submitted) {
     int signerIndex = context.epoch.snapshot().indexOfVoter(submitted.getVoterNumber());
-    return signerIndex < 0
-        ? null
-        : table.addRecord(new PooledRecord(context, submitted, signerIndex, senderIndex));
+    if (signerIndex < 0) {
+      return null;
+    }
+    RangeRecord record = submitted.record();
+    Digest messageHash =
+        lastAdded != null && lastAdded.getRecord().hasMessageOf(record)
+            ? lastAdded.key.messageHash()
+            : record.hashMessage(context.epoch.genesis().ledgerId());
+    lastAdded =
+        new PooledRecord(
+            submitted,
+            new PooledRecord.Key(messageHash, signerIndex, senderIndex),
+            context.getNowMs());
+    return table.addRecord(lastAdded);
   }
 
   /** Returns the longest time for which a leader leaves a late record without a block. */
