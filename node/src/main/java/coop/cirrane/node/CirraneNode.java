@@ -1,5 +1,6 @@
 package coop.cirrane.node;
 
+import coop.cirrane.node.runtime.SignatureTables;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.consensus.Replica;
@@ -79,9 +80,6 @@ public final class CirraneNode implements AutoCloseable {
 
   /** Enough to sign the nullify vote that ends a leader's window, and to send it. */
   private static final Duration YIELD_TIME = Duration.ofMillis(100);
-
-  /** A node that starts into a load can take minutes to compile the verifier. */
-  private static final Duration TABLE_TRIAL_TIMEOUT = Duration.ofMinutes(20);
 
   private final KnownKeyScheme knownKeyScheme = new KnownKeyScheme();
   private final SignatureScheme scheme = new CachingSignatureScheme(knownKeyScheme);
@@ -287,28 +285,10 @@ public final class CirraneNode implements AutoCloseable {
    * Speeds up Ed25519 verification in the background. Call it only in a node's own process. A
    * restarted node first catches up, for which it verifies no such signature.
    */
-  @SuppressWarnings("ThreadPriorityCheck") // The priority affects only speed.
   public void startTableVerifier() {
-    Thread.ofPlatform()
-        .daemon()
-        .name("cirrane-tables")
-        .priority(Thread.MIN_PRIORITY + 1)
-        .start(
-            () -> {
-              try {
-                if (getLedger().getFinalizedState().height() > 0) {
-                  catchUpEnd.await();
-                }
-                LOG.info(
-                    "lists of Ed25519 signatures are verified with {}",
-                    knownKeyScheme.enableTablesIfFaster(TABLE_TRIAL_TIMEOUT)
-                        ? "comb tables"
-                        : "the library, which is faster on this CPU");
-              } catch (InterruptedException | IllegalStateException e) {
-                LOG.warn(
-                    "lists of Ed25519 signatures are verified with the library, more slowly", e);
-              }
-            });
+    SignatureTables.startTrial(
+        knownKeyScheme,
+        getLedger().getFinalizedState().height() > 0 ? catchUpEnd : new CountDownLatch(0));
   }
 
   public ApiServer getApi() {

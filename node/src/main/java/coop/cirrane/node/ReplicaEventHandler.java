@@ -1,5 +1,6 @@
 package coop.cirrane.node;
 
+import coop.cirrane.node.runtime.SignatureTables;
 import coop.cirrane.consensus.host.NodeIdentity;
 import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.consensus.protocol.EpochCertificate;
@@ -38,11 +39,7 @@ record ReplicaEventHandler(
   @Override
   public void onEpochStarted(Epoch epoch) {
     transport.setSnapshot(epoch.snapshot());
-    scheme.setKnownKeys(
-        Stream.concat(
-                epoch.snapshot().members().stream().map(MemberInfo::key),
-                epoch.snapshot().nodes().stream().map(NodeInfo::ed25519Key))
-            .toList());
+    SignatureTables.setKnownKeys(scheme, epoch.snapshot());
     LOG.info(
         "epoch {} has {} nodes and total weight {}, under rules version {}",
         epoch.number(),

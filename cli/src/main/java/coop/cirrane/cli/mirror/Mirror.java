@@ -1,5 +1,11 @@
 package coop.cirrane.cli.mirror;
 
+import coop.cirrane.consensus.host.ReplicaListener;
+import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.core.epoch.Epoch;
+import java.util.concurrent.CountDownLatch;
+import coop.cirrane.crypto.KnownKeyScheme;
+import coop.cirrane.node.runtime.SignatureTables;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Throwables;
@@ -31,6 +37,7 @@ final class Mirror implements AutoCloseable {
 
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final Resources resources = new Resources();
+  private final KnownKeyScheme scheme = new KnownKeyScheme();
   private final InetSocketAddress address;
 
   /** {@code caFile} holds the certificates that HTTPS sources are checked against. */
@@ -57,8 +64,16 @@ final class Mirror implements AutoCloseable {
               new MirrorLedger(
                   config.dataDirectory(),
                   config.genesis(),
-                  NativeSignatureScheme.INSTANCE,
+                  scheme,
                   this::fail));
+      ReplicaListener keyUpdater = new ReplicaListener() {
+            @Override
+            public void onEpochStarted(Epoch epoch) {
+              SignatureTables.setKnownKeys(scheme, epoch.snapshot());
+            }
+          };
+      keyUpdater.onEpochStarted(ledger.readState(LedgerState::epoch));
+      ledger.addListener(keyUpdater);
       PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
       resources.add(
           ArchiveTier.start(ledger.getStorage(), ledger.scheme(), config.archive(), registry));
@@ -91,6 +106,11 @@ final class Mirror implements AutoCloseable {
       resources.close();
       throw e;
     }
+  }
+
+  /** Speeds up Ed25519 verification in the background. Call it only in a mirror's own process. */
+  void startTableVerifier() {
+    SignatureTables.startTrial(scheme, new CountDownLatch(0));
   }
 
   InetSocketAddress getAddress() {

@@ -117,6 +117,7 @@ public final class MirrorCommand implements Callable<Integer> {
                 : new ArchiveConfig(archive.url().toString(), keepDays, Long.MAX_VALUE));
     ServiceProcess process = new ServiceProcess();
     Mirror mirror = new Mirror(config);
+    mirror.startTableVerifier();
     try {
       return process.runUntilStopped(mirror.getTermination(), mirror::close);
     } catch (CommandException e) {
