@@ -300,7 +300,7 @@ public record ArchivedBlock(
       var _ = readHead(reader, header);
     }
     return new EntryPrefix(
-        header.height(), header.ledgerSize(), readEntries(reader, header, endIndex));
+        header.height(), readEntries(reader, header, endIndex));
   }
 
   public static ArchivedBlock read(ByteReader reader) {

@@ -145,6 +145,9 @@ public interface LedgerArchive {
 
   List<Digest> proveInclusion(long ledgerIndex, long ledgerSize);
 
+  /** Returns the result of {@link #proveInclusion} for each of {@code ledgerIndexes}, in order. */
+  List<List<Digest>> proveInclusions(List<Long> ledgerIndexes, long ledgerSize);
+
   List<Digest> proveConsistency(long oldSize, long newSize);
 
   /**

@@ -1,5 +1,6 @@
 package coop.cirrane.node.api;
 
+import java.util.stream.IntStream;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Stopwatch;
@@ -251,15 +252,22 @@ final class EntryRoutes {
         hasBallots
             ? archive.readBallots(Lists.transform(entries, EntryDetails::entry), point.height())
             : Map.of();
+    // The hash chain proves an entry whose successor is listed.
+    List<Long> indexes = Lists.transform(entries, details -> details.entry().index());
+    List<Long> unlinkedIndexes =
+        IntStream.range(0, indexes.size())
+            .filter(offset -> offset + 1 == indexes.size() || indexes.get(offset + 1) != indexes.get(offset) + 1)
+            .mapToObj(indexes::get)
+            .toList();
+    List<List<Digest>> paths = archive.proveInclusions(unlinkedIndexes, point.ledgerSize());
     List<ProvenEntry> proven = new ArrayList<>();
-    for (int index = 0; index < entries.size(); index++) {
-      long ledgerIndex = entries.get(index).entry().index();
-      boolean isLinked =
-          index + 1 < entries.size() && entries.get(index + 1).entry().index() == ledgerIndex + 1;
+    int pathIndex = 0;
+    for (EntryDetails details : entries) {
+      long ledgerIndex = details.entry().index();
       proven.add(
           toProvenEntry(
-              entries.get(index),
-              isLinked ? null : archive.proveInclusion(ledgerIndex, point.ledgerSize()),
+              details,
+              unlinkedIndexes.get(pathIndex) == ledgerIndex ? paths.get(pathIndex++) : null,
               ballotsByIndex.get(ledgerIndex)));
     }
     return proven;

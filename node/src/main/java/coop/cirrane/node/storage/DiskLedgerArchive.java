@@ -325,6 +325,11 @@ final class DiskLedgerArchive implements LedgerArchive {
   }
 
   @Override
+  public List<List<Digest>> proveInclusions(List<Long> ledgerIndexes, long ledgerSize) {
+    return store.getParallelReads().readAll(ledgerIndexes, index -> proveInclusion(index, ledgerSize));
+  }
+
+  @Override
   public List<Digest> proveConsistency(long oldSize, long newSize) {
     checkLedgerSize(newSize);
     return new EntryReader(store).proveConsistency(oldSize, newSize);

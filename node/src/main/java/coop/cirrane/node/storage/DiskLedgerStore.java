@@ -73,6 +73,7 @@ public final class DiskLedgerStore implements LedgerStore {
   private SegmentLog.@Nullable Appender backfillAppender;
   private volatile Manifest manifest;
   private volatile @Nullable KeyPrefixIndex keyPrefixIndex;
+  private volatile ParallelReads parallelReads = ParallelReads.SEQUENTIAL;
   private volatile long oldestReferencedHeight;
   private final LongAdder ballotBlockReadCount = new LongAdder();
   private final Runnable requestRebuild;
@@ -541,6 +542,14 @@ public final class DiskLedgerStore implements LedgerStore {
   /** Only a mirror has that index. Without it, every entry is a candidate. */
   KeyPrefixIndex.Search searchKeyPrefix(String prefix, IntConsumer addCost) {
     return new KeyPrefixIndex.Search(prefix.isEmpty() ? null : keyPrefixIndex, prefix, addCost);
+  }
+
+  void setParallelReads(ParallelReads reads) {
+    parallelReads = reads;
+  }
+
+  ParallelReads getParallelReads() {
+    return parallelReads;
   }
 
   DecisionCache getDecisions() {

@@ -76,17 +76,10 @@ final class EntryReader implements MerkleNodeSource {
 
   /**
    * Prepares the reads of an entry and of its low siblings, for a caller that expects to need no
-   * later entry of the block. A second entry of one block loads all of it instead.
+   * later entry of its block, which is at {@code height}.
    */
-  void loadEntryPrefix(long ledgerIndex) {
-    if (isLoaded(ledgerIndex)
-        || entryPrefix.isInBlock(ledgerIndex)
-        || store.getDecisions().findItem(ledgerIndex) != null
-        || store.getBlocks().findRecentByEntry(ledgerIndex).isPresent()) {
-      return;
-    }
-    long height = searchHeightOfEntry(ledgerIndex);
-    if (store.getManifest().holdsBlock(height) && store.getBlocks().findRecent(height).isEmpty()) {
+  void loadEntryPrefix(long ledgerIndex, long height) {
+    if (store.getDecisions().findItem(ledgerIndex) == null && store.getManifest().holdsBlock(height) && store.getBlocks().findRecent(height).isEmpty()) {
       byte[] record = store.getBlocks().readRecord(height);
       if (record == null) {
         throw createReadError(height);
@@ -151,11 +144,6 @@ final class EntryReader implements MerkleNodeSource {
     return entryPrefix.containsEntry(ledgerIndex)
         ? entryPrefix.getEntry(ledgerIndex)
         : getBlockOfEntry(ledgerIndex).getEntry(ledgerIndex);
-  }
-
-  long getHeightOfEntry(long ledgerIndex) {
-    DecisionCache.Item cached = store.getDecisions().findItem(ledgerIndex);
-    return cached != null ? cached.height() : loadHeightOfEntry(ledgerIndex);
   }
 
   private long loadHeightOfEntry(long ledgerIndex) {

@@ -21,7 +21,7 @@ final class EntrySearch {
     index = store.getIndex();
     reader = new EntryReader(store);
     tags = EntryTags.forFilter(filter);
-    results = new SearchResults(reader, filter, maxCount);
+    results = new SearchResults(store, reader, filter, maxCount);
     keys = store.searchKeyPrefix(filter.keyPrefix(), results::addCost);
     nextIndex = fromIndex;
   }
@@ -50,6 +50,7 @@ final class EntrySearch {
         }
       }
     }
+    nextIndex = results.finishPage().orElse(nextIndex);
     return new EntryPage(
         results.getMatches(),
         nextIndex < ledgerSize ? OptionalLong.of(nextIndex) : OptionalLong.empty());
@@ -87,7 +88,7 @@ final class EntrySearch {
     for (; nextIndex < Math.min(endIndex, blockEndIndex) && !results.isFull(); nextIndex++) {
       if (tags.matchesTag(row.getTag((int) (nextIndex - firstIndex)))
           && keys.isCandidate(nextIndex)) {
-        results.addCandidate(nextIndex);
+        results.addCandidate(nextIndex, row.getHeight());
       }
     }
     results.addCost(1);

@@ -1,5 +1,6 @@
 package coop.cirrane.node.storage;
 
+import java.util.concurrent.ExecutorService;
 import com.google.common.util.concurrent.RateLimiter;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.DecisionCounts;
@@ -43,6 +44,12 @@ public final class QueryIndexes implements AutoCloseable {
                   .daemon()
                   .factory()));
 
+  /** The reads also wait for the disk, so even one core gains from several threads. */
+  private final ExecutorService readThreads =
+      Executors.newFixedThreadPool(
+          Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 16),
+          ArchiveWaits.allowWaits(Thread.ofPlatform().name("mirror-read-", 0).daemon().factory()));
+
   private final RateLimiter errorRate = RateLimiter.create(1.0 / 60);
   private long recountTimeMs;
 
@@ -59,6 +66,7 @@ public final class QueryIndexes implements AutoCloseable {
     counts = new CountIndex(storage, maxChunkSize);
     keys = new KeyPrefixIndex(storage, maxRunSize);
     storage.getStore().setKeyPrefixIndex(keys);
+    storage.getStore().setParallelReads(new ParallelReads(readThreads));
   }
 
   public void start() {
@@ -141,5 +149,6 @@ public final class QueryIndexes implements AutoCloseable {
   @Override
   public void close() {
     threads.close();
+    readThreads.close();
   }
 }

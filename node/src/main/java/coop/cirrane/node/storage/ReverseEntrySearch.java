@@ -1,5 +1,8 @@
 package coop.cirrane.node.storage;
 
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import coop.cirrane.ledger.archive.EntryFilter;
 import coop.cirrane.ledger.archive.EntryPage;
 import java.util.ArrayList;
@@ -38,7 +41,7 @@ final class ReverseEntrySearch {
     this.store = store;
     this.reader = reader;
     tags = EntryTags.forFilter(filter);
-    results = new SearchResults(reader, filter, maxCount);
+    results = new SearchResults(store, reader, filter, maxCount);
     keys = store.searchKeyPrefix(filter.keyPrefix(), results::addCost);
   }
 
@@ -65,6 +68,7 @@ final class ReverseEntrySearch {
               ? searchRange(Math.max(chunkStart, nextEnd - length), nextEnd)
               : chunkStart;
     }
+    nextEnd = results.finishPage().orElse(nextEnd - 1) + 1;
     // The pruner may have deleted postings during the search.
     if (nextEnd < endIndex) {
       reader.checkHeld(nextEnd, endIndex);
@@ -82,7 +86,7 @@ final class ReverseEntrySearch {
 
   /** Returns the index from which the range has been searched. */
   private long searchRange(long startIndex, long endIndex) {
-    List<Long> candidates = new ArrayList<>();
+    NavigableMap<Long, Long> heightsByCandidate = new TreeMap<>();
     store
         .getIndex()
         .scanState(
@@ -97,15 +101,16 @@ final class ReverseEntrySearch {
                   index++) {
                 if (tags.matchesTag(row.getTag((int) (index - firstIndex)))
                     && keys.isCandidate(index)) {
-                  candidates.add(index);
+                  heightsByCandidate.put(index, row.getHeight());
                 }
               }
               results.addCost(1);
               return blockEndIndex < endIndex;
             });
-    for (long index : candidates.reversed()) {
+    for (Map.Entry<Long, Long> candidate : heightsByCandidate.descendingMap().entrySet()) {
+long index = candidate.getKey();
       if (!isExcluded.test(index)) {
-        results.addCandidate(index);
+        results.addCandidate(index, candidate.getValue());
       }
       if (!results.hasCapacity()) {
         return index;

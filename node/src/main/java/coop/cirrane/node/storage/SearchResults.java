@@ -1,5 +1,10 @@
 package coop.cirrane.node.storage;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.OptionalLong;
+import java.util.Optional;
+import java.util.Deque;
+import java.util.ArrayDeque;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.ledger.archive.EntryDetails;
 import coop.cirrane.ledger.archive.EntryFilter;
@@ -19,42 +24,90 @@ final class SearchResults {
   /** Candidates that are this far apart rarely share a batch. */
   private static final int MIN_SCATTERED_DISTANCE = 64;
 
+  /** Bounds the entries that a search loads ahead of its page. */
+  private static final int MAX_PENDING_COUNT = 32;
+
+  private final DiskLedgerStore store;
   private final EntryReader reader;
   private final EntryFilter filter;
   private final int maxCount;
   private final List<EntryDetails> matches = new ArrayList<>();
+  private final Deque<Candidate> pendingCandidates = new ArrayDeque<>();
   private long lastHeight = -1;
   private long lastIndex;
   private int cost;
   private long valueByteCount;
 
-  SearchResults(EntryReader reader, EntryFilter filter, int maxCount) {
+  /** {@code match} is empty if the filter rejects the entry. */
+  private record Candidate(long ledgerIndex, CompletableFuture<Optional<EntryDetails>> match) {}
+
+  SearchResults(DiskLedgerStore store, EntryReader reader, EntryFilter filter, int maxCount) {
+    this.store = store;
     this.reader = reader;
     this.filter = filter;
     this.maxCount = maxCount;
   }
 
-  /** Loads the entry, and keeps it if it matches. */
-  void addCandidate(long ledgerIndex) {
-    boolean isDistant =
-        lastHeight >= 0 && Math.abs(ledgerIndex - lastIndex) > MIN_SCATTERED_DISTANCE;
-    if (isDistant) {
-      reader.loadEntryPrefix(ledgerIndex);
-    }
-    long height = reader.getHeightOfEntry(ledgerIndex);
+  /**
+   * Loads an entry of the block at {@code height}, and keeps it if it matches. Scattered entries
+   * load concurrently. Requires that the page is not full.
+   */
+  void addCandidate(long ledgerIndex, long height) {
     boolean isNewBlock = height != lastHeight;
+    boolean isScattered =
+        isNewBlock && lastHeight >= 0 && Math.abs(ledgerIndex - lastIndex) > MIN_SCATTERED_DISTANCE;
     cost += isNewBlock ? BLOCK_COST : 0;
     lastHeight = height;
     lastIndex = ledgerIndex;
-    EntryDetails details = reader.getDetails(ledgerIndex, isNewBlock && isDistant);
-    if (filter.matches(details)) {
-      if (isNewBlock) {
-        reader.cacheLowSiblings(ledgerIndex);
-      }
-      matches.add(details);
-      valueByteCount +=
-          details.proposal().map(signed -> signed.proposal().valueByteCount()).orElse(0);
+    pendingCandidates.add(
+        new Candidate(
+            ledgerIndex,
+            isScattered
+                ? store.getParallelReads().startRead(() -> loadScatteredMatch(ledgerIndex, height))
+                : ParallelReads.SEQUENTIAL.startRead(
+                    () -> loadMatch(reader, ledgerIndex, isNewBlock, false))));
+    collectMatches(MAX_PENDING_COUNT);
+  }
+
+  private Optional<EntryDetails> loadScatteredMatch(long ledgerIndex, long height) {
+    EntryReader ownReader = new EntryReader(store);
+    ownReader.loadEntryPrefix(ledgerIndex, height);
+    return loadMatch(ownReader, ledgerIndex, true, true);
+  }
+
+  private Optional<EntryDetails> loadMatch(
+      EntryReader source, long ledgerIndex, boolean isNewBlock, boolean isScattered) {
+    Optional<EntryDetails> match =
+        Optional.of(source.getDetails(ledgerIndex, isScattered)).filter(filter::matches);
+    if (match.isPresent() && isNewBlock) {
+      source.cacheLowSiblings(ledgerIndex);
     }
+    return match;
+  }
+
+  /**
+   * Takes the loaded candidates in order. It waits until fewer than {@code pendingLimit} remain,
+   * and fewer than could fill the page.
+   */
+  private void collectMatches(int pendingLimit) {
+    while (!pendingCandidates.isEmpty()
+        && !isFull()
+        && (pendingCandidates.getFirst().match.isDone()
+            || pendingCandidates.size() >= Math.min(pendingLimit, maxCount - matches.size()))) {
+      ParallelReads.awaitRead(pendingCandidates.removeFirst().match)
+          .ifPresent(
+              details -> {
+                matches.add(details);
+                valueByteCount +=
+                    details.proposal().map(signed -> signed.proposal().valueByteCount()).orElse(0);
+              });
+    }
+  }
+
+  /** Completes the matches. Returns the first candidate that came after the page was full. */
+  OptionalLong finishPage() {
+    collectMatches(0);
+    return pendingCandidates.stream().mapToLong(Candidate::ledgerIndex).findFirst();
   }
 
   void addCost(int rowCount) {
@@ -69,6 +122,7 @@ final class SearchResults {
     return matches.size() == maxCount || valueByteCount >= ApiLimits.MAX_PAGE_VALUE_BYTES;
   }
 
+  /** Requires {@link #finishPage}. */
   List<EntryDetails> getMatches() {
     return matches;
   }

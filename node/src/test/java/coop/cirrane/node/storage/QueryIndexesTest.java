@@ -204,13 +204,11 @@ class QueryIndexesTest {
         assertEquals(
             new EntryPrefix(
                 block.height(),
-                block.header().ledgerSize(),
                 block.entries().subList(0, (int) (index + 1 - block.getFirstIndex()))),
             prefix);
 
         EntryReader reader = new EntryReader(store);
-        reader.loadEntryPrefix(index);
-        assertEquals(block.height(), reader.getHeightOfEntry(index));
+        reader.loadEntryPrefix(index, block.height());
         assertEquals(new EntryReader(store).getDetails(index), reader.getDetails(index, true));
         reader.cacheLowSiblings(index);
         assertTrue(

@@ -43,7 +43,7 @@ class ScatteredDamageTest {
       long firstIndex = (sample.chain().getState().ledgerSize() / 32 - 1) * 32;
       heights =
           LongStream.range(firstIndex, firstIndex + 4)
-              .map(new EntryReader(storage.getStore())::getHeightOfEntry)
+              .map(index -> new EntryReader(storage.getStore()).getBlockOfEntry(index).height())
               .boxed()
               .toList();
     }
