@@ -1,6 +1,5 @@
 package coop.cirrane.node;
 
-import coop.cirrane.node.runtime.SignatureTables;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.consensus.Replica;
@@ -49,6 +48,7 @@ import coop.cirrane.node.runtime.NodeMetrics;
 import coop.cirrane.node.runtime.QuotaMetrics;
 import coop.cirrane.node.runtime.ReplicaThread;
 import coop.cirrane.node.runtime.Resources;
+import coop.cirrane.node.runtime.SignatureTables;
 import coop.cirrane.node.runtime.StageMetrics;
 import coop.cirrane.node.runtime.StartupChecks;
 import coop.cirrane.node.signer.CachingSignatureScheme;

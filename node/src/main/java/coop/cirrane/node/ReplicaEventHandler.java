@@ -1,13 +1,10 @@
 package coop.cirrane.node;
 
-import coop.cirrane.node.runtime.SignatureTables;
 import coop.cirrane.consensus.host.NodeIdentity;
 import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.consensus.protocol.EpochCertificate;
 import coop.cirrane.core.block.UpgradeConsent;
 import coop.cirrane.core.epoch.Epoch;
-import coop.cirrane.core.epoch.MemberInfo;
-import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.UnsupportedRulesException;
 import coop.cirrane.core.json.Json;
@@ -16,12 +13,12 @@ import coop.cirrane.ledger.VoteArchive;
 import coop.cirrane.node.disk.DataDirectory;
 import coop.cirrane.node.disk.DurableFiles;
 import coop.cirrane.node.runtime.ForkReport;
+import coop.cirrane.node.runtime.SignatureTables;
 import coop.cirrane.node.transport.PeerTransport;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,22 +1,20 @@
 package coop.cirrane.cli.mirror;
 
-import coop.cirrane.consensus.host.ReplicaListener;
-import coop.cirrane.ledger.LedgerState;
-import coop.cirrane.core.epoch.Epoch;
-import java.util.concurrent.CountDownLatch;
-import coop.cirrane.crypto.KnownKeyScheme;
-import coop.cirrane.node.runtime.SignatureTables;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Throwables;
+import coop.cirrane.consensus.host.ReplicaListener;
+import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
-import coop.cirrane.crypto.NativeSignatureScheme;
+import coop.cirrane.crypto.KnownKeyScheme;
+import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.node.api.MirrorServer;
 import coop.cirrane.node.config.ApiConfig;
 import coop.cirrane.node.config.ArchiveConfig;
 import coop.cirrane.node.explorer.ExplorerRoutes;
 import coop.cirrane.node.mirror.MirrorLedger;
 import coop.cirrane.node.runtime.Resources;
+import coop.cirrane.node.runtime.SignatureTables;
 import coop.cirrane.node.storage.ArchiveTier;
 import coop.cirrane.node.storage.QueryIndexes;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -27,6 +25,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,12 +60,9 @@ final class Mirror implements AutoCloseable {
     try {
       MirrorLedger ledger =
           resources.add(
-              new MirrorLedger(
-                  config.dataDirectory(),
-                  config.genesis(),
-                  scheme,
-                  this::fail));
-      ReplicaListener keyUpdater = new ReplicaListener() {
+              new MirrorLedger(config.dataDirectory(), config.genesis(), scheme, this::fail));
+      ReplicaListener keyUpdater =
+          new ReplicaListener() {
             @Override
             public void onEpochStarted(Epoch epoch) {
               SignatureTables.setKnownKeys(scheme, epoch.snapshot());

@@ -1,8 +1,8 @@
 package coop.cirrane.cli.mirror;
 
-import coop.cirrane.core.block.Block;
 import coop.cirrane.client.ChainFeed;
 import coop.cirrane.core.api.MirrorStatus;
+import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
@@ -33,8 +33,8 @@ final class Sources implements AutoCloseable {
   private static final Duration SLOW_ANSWER_TIME = Duration.ofSeconds(4);
 
   /**
-   * A request costs a node more than its bytes, so a mirror of a busy ledger takes several blocks at
-   * once. Below 500 KB/s the pause is shorter than the interval of the blocks. See
+   * A request costs a node more than its bytes, so a mirror of a busy ledger takes several blocks
+   * at once. Below 500 KB/s the pause is shorter than the interval of the blocks. See
    * journal/mirror.md.
    */
   private static final int BYTES_PER_PAUSE_MS = 500;

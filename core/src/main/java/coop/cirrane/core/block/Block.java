@@ -11,6 +11,7 @@ import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.range.RangeRecord;
 import java.lang.ref.SoftReference;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -121,6 +122,13 @@ public final class Block implements Encodable {
   @Override
   public void write(ByteWriter writer) {
     writer.write(header).writeBytes(bodyBytes);
+  }
+
+  /** Returns the encoding in consecutive parts, without copying the body. */
+  List<ByteBuffer> encodeToBuffers() {
+    return List.of(
+        new ByteWriter().write(header).writeCount(bodyBytes.length).asByteBuffer(),
+        ByteBuffer.wrap(bodyBytes).asReadOnlyBuffer());
   }
 
   public BlockHeader header() {

@@ -7,6 +7,8 @@ import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.crypto.SignatureScheme;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -39,6 +41,15 @@ public record ChainSegment(List<Block> blocks, List<BlockHeader> laterHeaders, H
   @Override
   public void write(ByteWriter writer) {
     writer.writeList(blocks).writeList(laterHeaders).write(head);
+  }
+
+  /** Returns the encoding in consecutive parts, which share the bodies of the blocks. */
+  public List<ByteBuffer> encodeToBuffers() {
+    List<ByteBuffer> buffers = new ArrayList<>();
+    buffers.add(new ByteWriter().writeCount(blocks.size()).asByteBuffer());
+    blocks.forEach(block -> buffers.addAll(block.encodeToBuffers()));
+    buffers.add(new ByteWriter().writeList(laterHeaders).write(head).asByteBuffer());
+    return buffers;
   }
 
   /** Returns whether the blocks are linked by hashes to a head that {@code epoch} finalized. */

@@ -299,8 +299,7 @@ public record ArchivedBlock(
     if (hasHead) {
       var _ = readHead(reader, header);
     }
-    return new EntryPrefix(
-        header.height(), readEntries(reader, header, endIndex));
+    return new EntryPrefix(header.height(), readEntries(reader, header, endIndex));
   }
 
   public static ArchivedBlock read(ByteReader reader) {

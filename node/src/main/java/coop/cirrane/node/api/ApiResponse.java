@@ -3,6 +3,8 @@ package coop.cirrane.node.api;
 import com.google.common.collect.ImmutableMap;
 import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.json.Json;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 
 /** What a route returns. */
@@ -42,6 +44,9 @@ public sealed interface ApiResponse {
           body);
     }
   }
+
+  /** A binary response of status 200, whose parts may share their bytes with other responses. */
+  record Buffers(List<ByteBuffer> parts) implements ApiResponse {}
 
   /** Server-sent events, until the client disconnects or {@code source} throws. */
   record EventStream(String preamble, EventSource source) implements ApiResponse {}

@@ -1,6 +1,5 @@
 package coop.cirrane.node.api;
 
-import java.util.stream.IntStream;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Stopwatch;
@@ -30,6 +29,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The routes that list entries. */
@@ -256,7 +256,10 @@ final class EntryRoutes {
     List<Long> indexes = Lists.transform(entries, details -> details.entry().index());
     List<Long> unlinkedIndexes =
         IntStream.range(0, indexes.size())
-            .filter(offset -> offset + 1 == indexes.size() || indexes.get(offset + 1) != indexes.get(offset) + 1)
+            .filter(
+                offset ->
+                    offset + 1 == indexes.size()
+                        || indexes.get(offset + 1) != indexes.get(offset) + 1)
             .mapToObj(indexes::get)
             .toList();
     List<List<Digest>> paths = archive.proveInclusions(unlinkedIndexes, point.ledgerSize());

@@ -9,6 +9,7 @@ import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.TransitionPages;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.json.Json;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
@@ -33,8 +34,10 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.concurrent.PromiseNotifier;
 import java.net.InetAddress;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
@@ -170,6 +173,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
       switch (route.handler().handle(request)) {
         case ApiResponse.Content content ->
             awaitWrite(context, content.body().length, () -> sendContent(context, content));
+        case ApiResponse.Buffers(List<ByteBuffer> parts) -> {
+          ByteBuf body = Unpooled.wrappedBuffer(parts.toArray(ByteBuffer[]::new));
+          FullHttpResponse response =
+              encodeResponse(200, Map.of("content-type", "application/octet-stream"), body);
+          awaitWrite(context, body.readableBytes(), () -> sendResponse(context, response));
+        }
         case ApiResponse.EventStream stream -> sendEvents(context, stream);
       }
     } catch (RuntimeException e) {
@@ -203,8 +212,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   }
 
   private ChannelFuture sendContent(ChannelHandlerContext context, ApiResponse.Content content) {
-    services.metrics().countResponse(content.status());
-    FullHttpResponse response = encodeResponse(content);
+    return sendResponse(context, encodeResponse(content));
+  }
+
+  private ChannelFuture sendResponse(ChannelHandlerContext context, FullHttpResponse response) {
+    services.metrics().countResponse(response.status().code());
     HttpUtil.setKeepAlive(response, !closesAfterResponse);
     return context
         .writeAndFlush(response)
@@ -256,14 +268,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   }
 
   static FullHttpResponse encodeResponse(ApiResponse.Content content) {
+    return encodeResponse(
+        content.status(), content.headers(), Unpooled.wrappedBuffer(content.body()));
+  }
+
+  private static FullHttpResponse encodeResponse(
+      int status, Map<String, String> headers, ByteBuf body) {
     FullHttpResponse response =
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1,
-            HttpResponseStatus.valueOf(content.status()),
-            Unpooled.wrappedBuffer(content.body()));
+        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), body);
     addCommonHeaders(response.headers())
-        .setInt(HttpHeaderNames.CONTENT_LENGTH, content.body().length);
-    content.headers().forEach(response.headers()::set);
+        .setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
+    headers.forEach(response.headers()::set);
     return response;
   }
 

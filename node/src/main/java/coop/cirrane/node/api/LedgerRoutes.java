@@ -1,5 +1,6 @@
 package coop.cirrane.node.api;
 
+import com.google.common.collect.ImmutableList;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.EpochResponse;
@@ -14,6 +15,7 @@ import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -112,13 +114,11 @@ final class LedgerRoutes {
     return gateway.runQuery(
         request,
         () ->
-            ApiResponse.createContent(
-                200,
-                "application/octet-stream",
-                new ByteWriter()
-                    .writeByte(Domain.FORMAT_VERSION)
-                    .write(readChain(height))
-                    .toBytes()));
+            new ApiResponse.Buffers(
+                ImmutableList.<ByteBuffer>builder()
+                    .add(new ByteWriter().writeByte(Domain.FORMAT_VERSION).asByteBuffer())
+                    .addAll(readChain(height).encodeToBuffers())
+                    .build()));
   }
 
   private ChainSegment readChain(long height) {

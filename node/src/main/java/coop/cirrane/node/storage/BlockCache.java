@@ -43,6 +43,9 @@ final class BlockCache {
    */
   private static final int MAX_LOADED_BYTES = 2 << 20;
 
+  /** Holds the blocks of a mirror's pause between two requests, at the peak. */
+  private static final int MAX_SERVED_BYTES = 1 << 20;
+
   private static final int MAX_DAMAGED_HEIGHT_COUNT = 1_024;
 
   private final SegmentLog log;
@@ -54,6 +57,13 @@ final class BlockCache {
           .maximumWeight(MAX_LOADED_BYTES)
           .expireAfterAccess(Duration.ofMinutes(1))
           .<Long, ArchivedBlock>weigher((_, block) -> estimateByteCount(block, MAX_LOADED_BYTES))
+          .build();
+  private final Cache<Long, ArchivedBlock> servedBlocks =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(MAX_SERVED_BYTES)
+          .expireAfterWrite(Duration.ofSeconds(1))
+          .<Long, ArchivedBlock>weigher((_, block) -> 1_000 + block.block().getBodyByteCount())
           .build();
   private final Set<Long> damagedHeights = ConcurrentHashMap.newKeySet();
   private int recentByteCount;
@@ -128,6 +138,18 @@ final class BlockCache {
             () ->
                 Optional.ofNullable(readRecord(height))
                     .map(record -> ArchivedBlock.readWithoutResults(new ByteReader(record))));
+  }
+
+  /** Like {@link #findWithoutResults}, for a new block that every follower is about to ask for. */
+  Optional<ArchivedBlock> findForFollowers(long height) {
+    return findRecent(height)
+        .or(() -> Optional.ofNullable(servedBlocks.getIfPresent(height)))
+        .or(
+            () -> {
+              Optional<ArchivedBlock> loaded = findWithoutResults(height);
+              loaded.ifPresent(archived -> servedBlocks.put(height, archived));
+              return loaded;
+            });
   }
 
   /** Returns a block that the manifest lists. Empty means that its record is damaged. */

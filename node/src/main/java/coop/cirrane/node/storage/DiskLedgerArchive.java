@@ -326,7 +326,9 @@ final class DiskLedgerArchive implements LedgerArchive {
 
   @Override
   public List<List<Digest>> proveInclusions(List<Long> ledgerIndexes, long ledgerSize) {
-    return store.getParallelReads().readAll(ledgerIndexes, index -> proveInclusion(index, ledgerSize));
+    return store
+        .getParallelReads()
+        .readAll(ledgerIndexes, index -> proveInclusion(index, ledgerSize));
   }
 
   @Override

@@ -48,6 +48,9 @@ import org.jspecify.annotations.Nullable;
  * Writes are serialized by the lock of this object; reads take no lock.
  */
 public final class DiskLedgerStore implements LedgerStore {
+  /** A reader of older blocks copies history, and shares no block with another. */
+  private static final int MAX_FOLLOWER_LAG_BLOCK_COUNT = 32;
+
   private final SegmentLog log;
   private final BufferedDatabase database;
   private final StateReader state;
@@ -463,7 +466,15 @@ public final class DiskLedgerStore implements LedgerStore {
 
   @Override
   public Optional<ChainSegment> readChain(long fromHeight, int maxByteCount, int maxBlockCount) {
-    return collectChain(this::findChainBlock, fromHeight, maxByteCount, maxBlockCount);
+    boolean isFollower = fromHeight > manifest.tip().height() - MAX_FOLLOWER_LAG_BLOCK_COUNT;
+    return collectChain(
+        height ->
+            isFollower && manifest.holdsBlock(height)
+                ? blocks.findForFollowers(height)
+                : findChainBlock(height),
+        fromHeight,
+        maxByteCount,
+        maxBlockCount);
   }
 
   private Optional<ChainSegment> collectChain(

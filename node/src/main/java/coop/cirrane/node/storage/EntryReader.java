@@ -79,7 +79,9 @@ final class EntryReader implements MerkleNodeSource {
    * later entry of its block, which is at {@code height}.
    */
   void loadEntryPrefix(long ledgerIndex, long height) {
-    if (store.getDecisions().findItem(ledgerIndex) == null && store.getManifest().holdsBlock(height) && store.getBlocks().findRecent(height).isEmpty()) {
+    if (store.getDecisions().findItem(ledgerIndex) == null
+        && store.getManifest().holdsBlock(height)
+        && store.getBlocks().findRecent(height).isEmpty()) {
       byte[] record = store.getBlocks().readRecord(height);
       if (record == null) {
         throw createReadError(height);

@@ -29,7 +29,9 @@ record ParallelReads(Executor executor) {
     }
   }
 
-  /** Returns the results in the order of {@code keys}. It starts no read after it has seen one fail. */
+  /**
+   * Returns the results in the order of {@code keys}. It starts no read after it has seen one fail.
+   */
   <K, T> List<T> readAll(List<K> keys, Function<K, T> read) {
     List<CompletableFuture<T>> reads = new ArrayList<>();
     for (K key : keys) {

@@ -1,6 +1,5 @@
 package coop.cirrane.node.storage;
 
-import java.util.concurrent.ExecutorService;
 import com.google.common.util.concurrent.RateLimiter;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.DecisionCounts;
@@ -10,6 +9,7 @@ import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.node.objectstore.ArchiveWaits;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;

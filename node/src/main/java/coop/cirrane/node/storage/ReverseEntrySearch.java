@@ -1,14 +1,12 @@
 package coop.cirrane.node.storage;
 
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import coop.cirrane.ledger.archive.EntryFilter;
 import coop.cirrane.ledger.archive.EntryPage;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.LongPredicate;
 
 /**
@@ -108,7 +106,7 @@ final class ReverseEntrySearch {
               return blockEndIndex < endIndex;
             });
     for (Map.Entry<Long, Long> candidate : heightsByCandidate.descendingMap().entrySet()) {
-long index = candidate.getKey();
+      long index = candidate.getKey();
       if (!isExcluded.test(index)) {
         results.addCandidate(index, candidate.getValue());
       }

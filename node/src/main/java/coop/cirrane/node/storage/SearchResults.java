@@ -1,15 +1,15 @@
 package coop.cirrane.node.storage;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.OptionalLong;
-import java.util.Optional;
-import java.util.Deque;
-import java.util.ArrayDeque;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.ledger.archive.EntryDetails;
 import coop.cirrane.ledger.archive.EntryFilter;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 
 /** Collects the matches of one page, and bounds its size and the work of finding it. */
 final class SearchResults {
