@@ -52,7 +52,7 @@ final class MirrorGateway extends LedgerGateway {
   public void awaitBarrier() {
     var _ = firstProbes.join();
     long height = sources.getHeight();
-    sources.requestHeight(height);
+    sources.getPacer().requestHeight(height);
     try {
       if (!ledger.awaitHeight(height, BARRIER_TIMEOUT)) {
         throw new ApiException(

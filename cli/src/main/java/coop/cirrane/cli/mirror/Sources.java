@@ -2,7 +2,6 @@ package coop.cirrane.cli.mirror;
 
 import coop.cirrane.client.ChainFeed;
 import coop.cirrane.core.api.MirrorStatus;
-import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
@@ -32,26 +31,14 @@ final class Sources implements AutoCloseable {
   /** Below a read timeout, and above what a full segment takes at 5 Mbit/s. */
   private static final Duration SLOW_ANSWER_TIME = Duration.ofSeconds(4);
 
-  /**
-   * A request costs a node more than its bytes, so a mirror of a busy ledger takes several blocks
-   * at once. Below 500 KB/s the pause is shorter than the interval of the blocks. See
-   * journal/mirror.md.
-   */
-  private static final int BYTES_PER_PAUSE_MS = 500;
-
-  private static final long MAX_PAUSE_MS = 400;
-
   private static final Logger LOG = LoggerFactory.getLogger(Sources.class);
 
   private final List<Source> sources;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("mirror-probe").daemon().factory());
+  private final RequestPacer pacer = new RequestPacer();
   private volatile int activeIndex;
-  private long nextRequestTimeNs = System.nanoTime();
-
-  /** The greatest height for which a reader has waited. Guarded by this object. */
-  private long awaitedHeight;
 
   /** Final blocks, with the source that sent them. */
   record Fetched(ChainSegment segment, Source source) {}
@@ -75,7 +62,7 @@ final class Sources implements AutoCloseable {
    * while a source has shown more. One thread calls it.
    */
   Optional<Fetched> fetchBlocks(long fromHeight, Epoch epoch) throws InterruptedException {
-    awaitNextRequest(fromHeight);
+    pacer.awaitRequest(fromHeight);
     Source source = sources.get(activeIndex);
     long dueHeight = getDueHeight();
     long startNs = System.nanoTime();
@@ -96,29 +83,12 @@ final class Sources implements AutoCloseable {
     if (segment.isEmpty()) {
       TimeUnit.NANOSECONDS.sleep(RETRY_DELAY.toNanos() - (System.nanoTime() - startNs));
     }
-    nextRequestTimeNs =
-        startNs + TimeUnit.MILLISECONDS.toNanos(segment.map(Sources::computePauseMs).orElse(0L));
+    segment.ifPresent(found -> pacer.recordAnswer(startNs, found));
     return segment.map(found -> new Fetched(found, source));
   }
 
-  /** There is no pause before blocks that the source already has. */
-  private static long computePauseMs(ChainSegment segment) {
-    long byteCount = segment.blocks().stream().mapToLong(Block::getBodyByteCount).sum();
-    return ChainFeed.isShort(segment) ? Math.min(MAX_PAUSE_MS, byteCount / BYTES_PER_PAUSE_MS) : 0;
-  }
-
-  private synchronized void awaitNextRequest(long fromHeight) throws InterruptedException {
-    while (awaitedHeight < fromHeight && nextRequestTimeNs - System.nanoTime() > 0) {
-      TimeUnit.NANOSECONDS.timedWait(this, nextRequestTimeNs - System.nanoTime());
-    }
-  }
-
-  /** Ends the pause before each block up to {@code height}, because a reader waits for it. */
-  synchronized void requestHeight(long height) {
-    if (height > awaitedHeight) {
-      awaitedHeight = height;
-      notifyAll();
-    }
+  RequestPacer getPacer() {
+    return pacer;
   }
 
   /**

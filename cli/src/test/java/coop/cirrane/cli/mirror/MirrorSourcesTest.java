@@ -8,10 +8,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Stopwatch;
 import coop.cirrane.cli.CommandProcess;
 import coop.cirrane.cli.CommandResult;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.mirror.StubSource.Behavior;
+import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.json.Json;
@@ -37,6 +39,9 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -122,6 +127,59 @@ class MirrorSourcesTest {
     assertEquals(
         chain.store().findLatestHead().orElseThrow().header().ledgerRoot().toHex(),
         mirror.getJson("/v1/head").get("ledger_root").asText());
+  /** Appends a block of 320 KB. */
+  private static void addLargeBlock(EngineChain chain) {
+    chain.openProposals(
+        IntStream.range(0, 20)
+            .mapToObj(
+                index ->
+                    chain.createProposal(
+                        ProposalType.DISPATCH_RULE, "key-" + index, '"' + "x".repeat(16_000) + '"'))
+            .toArray(SignedProposal[]::new));
+  }
+
+  @Test
+  void spacesItsRequestsForTheBlocksOfABusyLedger() throws Exception {
+    EngineChain chain = createBranch(0, false);
+    addLargeBlock(chain);
+    Epoch epoch = chain.getState().epoch();
+    Sources sources =
+        resources.add(
+            new Sources(
+                List.of(startSource(chain, Behavior.HONEST).getUrl()), network.genesis(), null));
+    assertTrue(sources.fetchBlocks(1, epoch).isPresent());
+
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    for (int count = 0; count < 3; count++) {
+      assertTrue(sources.fetchBlocks(chain.getState().height(), epoch).isPresent());
+    }
+
+    assertTrue(stopwatch.elapsed().toMillis() >= 2 * RequestPacer.MAX_INTERVAL_MS);
+  }
+
+  @Test
+  void requestsABlockAtOnceIfAReaderWaitsForIt() throws Exception {
+    EngineChain chain = createBranch(0, false);
+    addLargeBlock(chain);
+    long height = chain.getState().height();
+    RequestPacer pacer = new RequestPacer();
+    pacer.recordAnswer(
+        System.nanoTime() + Duration.ofDays(1).toNanos(),
+        chain.store().readChain(height, 0).orElseThrow());
+    pacer.requestHeight(height);
+    FutureTask<Boolean> request =
+        new FutureTask<>(
+            () -> {
+              pacer.awaitRequest(height + 1);
+              return true;
+            });
+    Thread thread = Thread.ofPlatform().daemon().start(request);
+    TestSupport.waitUntil(
+        "the request waits", () -> thread.getState() == Thread.State.TIMED_WAITING);
+
+    pacer.requestHeight(height + 1);
+
+    assertTrue(request.get(90, TimeUnit.SECONDS));
   }
 
   @Test

@@ -2,11 +2,13 @@ package coop.cirrane.node.storage;
 
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Lists;
 import coop.cirrane.core.api.DecisionCounts;
 import coop.cirrane.core.api.Participation;
+import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.ReadPoint;
 import coop.cirrane.core.codec.CodecAssertions;
 import coop.cirrane.core.codec.Digest;
@@ -22,7 +24,9 @@ import coop.cirrane.ledger.archive.EntryPage;
 import coop.cirrane.ledger.archive.EntryPrefix;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.engine.EngineChain;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +34,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -245,6 +254,83 @@ class QueryIndexesTest {
               .listEntries(EntryFilter.forKeyHistory(RandomLedger.TYPE, "rare"), 0, 10);
       assertEquals(
           expected, Lists.transform(page.entries(), details -> details.proposal().orElseThrow()));
+    }
+  }
+
+  @Test
+  void pagesConcurrentlyLoadedMatchesAsSequentialOnesWhenValuesFillAPage() throws IOException {
+    RandomLedger ledger = RandomLedger.createUpgraded(1, 0, 0);
+    EngineChain chain = ledger.getChain();
+    for (int batch = 0; batch < 140; batch++) {
+      SignedProposal[] proposals =
+          IntStream.range(0, 66)
+              .mapToObj(_ -> chain.createPlainProposal(60_000))
+              .toArray(SignedProposal[]::new);
+      proposals[0] =
+          chain.createProposal(RandomLedger.TYPE, "rare", '"' + "x".repeat(16_000) + '"');
+      chain.vote(chain.openProposals(proposals), "y".repeat(66), chain.listNodeIndexes());
+    }
+    ledger.openFilledStorage(directory).close();
+    EntryFilter filter = EntryFilter.forKeyHistory(RandomLedger.TYPE, "rare");
+
+    try (LedgerStorage storage = ledger.openStorage(directory);
+        ScheduledExecutorService threads = Executors.newScheduledThreadPool(4)) {
+      LedgerArchive archive = storage.getArchive();
+      long ledgerSize = archive.getLedgerSize();
+      Supplier<List<EntryPage>> listPages =
+          () ->
+              List.of(
+                  archive.listEntries(filter, 0, 1_000),
+                  archive.listLastEntries(filter, 0, ledgerSize, 1_000),
+                  archive.listEntries(filter, 0, 7),
+                  archive.listLastEntries(filter, 0, ledgerSize, 7));
+      List<EntryPage> expected = listPages.get();
+      // The delay keeps reads pending when the page becomes full.
+      AtomicInteger readCount = new AtomicInteger();
+      storage
+          .getStore()
+          .setParallelReads(
+              new ParallelReads(
+                  read -> {
+                    readCount.incrementAndGet();
+                    var _ = threads.schedule(read, 50, TimeUnit.MILLISECONDS);
+                  }));
+
+      List<EntryPage> pages = listPages.get();
+
+      assertEquals(
+          Lists.transform(expected, EntryPage::entries),
+          Lists.transform(pages, EntryPage::entries));
+      int pageSize = pages.getFirst().entries().size();
+      assertTrue(pageSize < 140 && readCount.get() > 2 * pageSize, "read count " + readCount);
+      assertEquals(
+          List.of(140 - pageSize, 140 - pageSize),
+          List.of(
+              archive
+                  .listEntries(filter, pages.get(0).nextIndex().orElseThrow(), 1_000)
+                  .entries()
+                  .size(),
+              archive
+                  .listLastEntries(filter, 0, pages.get(1).nextIndex().orElseThrow(), 1_000)
+                  .entries()
+                  .size()));
+    }
+  }
+
+  @Test
+  void readsANewBlockOnceForAllFollowers() throws IOException {
+    RandomLedger ledger = RandomLedger.createUpgraded(1, 0, 40);
+    ledger.openFilledStorage(directory).close();
+
+    try (LedgerStorage storage = ledger.openStorage(directory)) {
+      long height = ledger.getChain().getState().height() - 1;
+      ChainSegment first = storage.getStore().readChain(height, 1 << 20).orElseThrow();
+      ChainSegment second = storage.getStore().readChain(height, 1 << 20).orElseThrow();
+
+      assertSame(first.blocks().getFirst(), second.blocks().getFirst());
+      assertEquals(
+          Unpooled.wrappedBuffer(first.encode()),
+          Unpooled.wrappedBuffer(second.encodeToBuffers().toArray(ByteBuffer[]::new)));
     }
   }
 
