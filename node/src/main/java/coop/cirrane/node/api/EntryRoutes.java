@@ -156,7 +156,11 @@ final class EntryRoutes {
                     .filter(filter::matches)
                     .toList();
             return request.createProofResponse(
-                createList(new EntryPage(decisions, OptionalLong.empty()), knownEpoch, hasBallots));
+                createList(
+                    archive,
+                    new EntryPage(decisions, OptionalLong.empty()),
+                    knownEpoch,
+                    hasBallots));
           });
     }
     if (request.findText(ReadPoints.PARAMETER).isPresent()) {
@@ -169,7 +173,9 @@ final class EntryRoutes {
                 searchPeriod(filter, period, fromIndex, beforeIndex, pageSize, point.ledgerSize());
             return ApiResponse.createJson(
                 new EntryList(
-                    proveEntries(page.entries(), point, hasBallots), getNextIndex(page), null));
+                    proveEntries(archive, page.entries(), point, hasBallots),
+                    getNextIndex(page),
+                    null));
           });
     }
     Supplier<EntryPage> search =
@@ -188,14 +194,15 @@ final class EntryRoutes {
                         .map(
                             page ->
                                 request.createProofResponse(
-                                    createList(page, knownEpoch, hasBallots))));
+                                    createList(archive, page, knownEpoch, hasBallots))));
     if (innerPage.isPresent()) {
       return innerPage.get();
     }
     gateway.awaitBarrier();
     return gateway.runQuery(
         request,
-        () -> request.createProofResponse(createList(search.get(), knownEpoch, hasBallots)));
+        () ->
+            request.createProofResponse(createList(archive, search.get(), knownEpoch, hasBallots)));
   }
 
   /**
@@ -234,20 +241,21 @@ final class EntryRoutes {
     return page.nextIndex().isPresent() ? page.nextIndex().getAsLong() : null;
   }
 
-  private EntryList createList(EntryPage page, long knownEpoch, boolean hasBallots) {
+  static EntryList createList(
+      LedgerArchive archive, EntryPage page, long knownEpoch, boolean hasBallots) {
     if (page.entries().isEmpty()) {
       return new EntryList(List.of(), getNextIndex(page), null);
     }
     Head head = archive.findLatestHead().orElseThrow();
     return new EntryList(
-        proveEntries(page.entries(), ReadPoint.create(head.header()), hasBallots),
+        proveEntries(archive, page.entries(), ReadPoint.create(head.header()), hasBallots),
         getNextIndex(page),
         new HeadProof(
             head, LedgerRoutes.readTransitions(archive, knownEpoch, head.header().epoch())));
   }
 
-  private List<ProvenEntry> proveEntries(
-      List<EntryDetails> entries, ReadPoint point, boolean hasBallots) {
+  private static List<ProvenEntry> proveEntries(
+      LedgerArchive archive, List<EntryDetails> entries, ReadPoint point, boolean hasBallots) {
     Map<Long, EntryBallots> ballotsByIndex =
         hasBallots
             ? archive.readBallots(Lists.transform(entries, EntryDetails::entry), point.height())

@@ -10,6 +10,7 @@ import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.node.config.ApiConfig;
 import coop.cirrane.node.storage.QueryIndexes;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -31,6 +32,7 @@ public final class MirrorServer implements AutoCloseable {
   private final ExecutorService lookupThread =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("api-receipts").daemon().factory());
+  private final LedgerArchive archive;
   private final LedgerGateway gateway;
   private final LedgerMonitor monitor;
   private final Subscriptions subscriptions;
@@ -46,6 +48,7 @@ public final class MirrorServer implements AutoCloseable {
       PrometheusMeterRegistry registry,
       Supplier<ClusterStatus> collectStatus)
       throws IOException {
+    archive = access.archive();
     this.gateway = gateway;
     listener = new HttpListener(config, registry, () -> 0);
     monitor = new LedgerMonitor(access);
@@ -119,6 +122,7 @@ public final class MirrorServer implements AutoCloseable {
 
   /** Starts to listen, and returns the bound address. */
   public InetSocketAddress start() throws IOException {
+    PageWarmUp.buildPages(archive);
     return listener.start(httpServices);
   }
 

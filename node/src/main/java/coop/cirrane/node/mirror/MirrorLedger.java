@@ -92,7 +92,7 @@ public final class MirrorLedger implements LedgerAccess, Closeable {
       StartupChecks.checkGenesis(directory, genesis, scheme);
       storage =
           resources.add(
-              LedgerStorage.open(directory.getRoot(), genesis, scheme, onFailure::accept));
+              LedgerStorage.openForMirror(directory.getRoot(), genesis, scheme, onFailure::accept));
       checkArgument(
           storage.getArchive().getFirstHeldIndex() == 0,
           "%s lacks old blocks, as a pruned or backfilling node does; a mirror needs all",

@@ -48,6 +48,10 @@ public final class LedgerStorage implements Closeable {
   private static final String CORRUPTION_MARKER = "CORRUPT";
 
   private static final long BLOCK_CACHE_BYTES = 16 << 20;
+
+  /** Holds the filters and the partitioned indexes of about 50 million entries. */
+  private static final long MIRROR_BLOCK_CACHE_BYTES = 128 << 20;
+
   private static final Duration FLUSH_INTERVAL = Duration.ofMillis(500);
 
   /**
@@ -116,6 +120,22 @@ public final class LedgerStorage implements Closeable {
     return open(dataDirectory, genesis, scheme, onFailure, MAX_SEGMENT_BYTES);
   }
 
+  /** Like {@link #open}, with a larger cache of the index. */
+  public static LedgerStorage openForMirror(
+      Path dataDirectory,
+      Genesis genesis,
+      SignatureScheme scheme,
+      Consumer<StorageException> onFailure)
+      throws IOException {
+    return open(
+        dataDirectory,
+        genesis,
+        onFailure,
+        MAX_SEGMENT_BYTES,
+        MIRROR_BLOCK_CACHE_BYTES,
+        store -> new StateMachine(genesis, scheme, store));
+  }
+
   static LedgerStorage open(
       Path dataDirectory,
       Genesis genesis,
@@ -138,6 +158,18 @@ public final class LedgerStorage implements Closeable {
       int maxSegmentByteCount,
       Function<LedgerStore, StateMachine> createLedger)
       throws IOException {
+    return open(
+        dataDirectory, genesis, onFailure, maxSegmentByteCount, BLOCK_CACHE_BYTES, createLedger);
+  }
+
+  private static LedgerStorage open(
+      Path dataDirectory,
+      Genesis genesis,
+      Consumer<StorageException> onFailure,
+      int maxSegmentByteCount,
+      long cacheByteCount,
+      Function<LedgerStore, StateMachine> createLedger)
+      throws IOException {
     AtomicBoolean isStopping = new AtomicBoolean();
     try {
       return openOnce(
@@ -145,6 +177,7 @@ public final class LedgerStorage implements Closeable {
           genesis,
           onFailure.andThen(_ -> isStopping.set(true)),
           maxSegmentByteCount,
+          cacheByteCount,
           createLedger);
     } catch (StorageException e) {
       if (isStopping.get()
@@ -153,7 +186,8 @@ public final class LedgerStorage implements Closeable {
       }
       // The state needs a damaged block. Nothing runs yet, so the rebuild needs no restart.
       LOG.warn("Opening the ledger again: {}", e.getMessage());
-      return openOnce(dataDirectory, genesis, onFailure, maxSegmentByteCount, createLedger);
+      return openOnce(
+          dataDirectory, genesis, onFailure, maxSegmentByteCount, cacheByteCount, createLedger);
     }
   }
 
@@ -162,10 +196,11 @@ public final class LedgerStorage implements Closeable {
       Genesis genesis,
       Consumer<StorageException> onFailure,
       int maxSegmentByteCount,
+      long cacheByteCount,
       Function<LedgerStore, StateMachine> createLedger)
       throws IOException {
     Path indexDirectory = dataDirectory.resolve(INDEX_DIRECTORY);
-    RocksDatabase rocksDatabase = openIndex(indexDirectory, onFailure);
+    RocksDatabase rocksDatabase = openIndex(indexDirectory, cacheByteCount, onFailure);
     SegmentLog log = null;
     try {
       log = new SegmentLog(dataDirectory.resolve(SEGMENTS_DIRECTORY), maxSegmentByteCount);
@@ -188,7 +223,8 @@ public final class LedgerStorage implements Closeable {
     }
   }
 
-  private static RocksDatabase openIndex(Path directory, Consumer<StorageException> onFailure)
+  private static RocksDatabase openIndex(
+      Path directory, long cacheByteCount, Consumer<StorageException> onFailure)
       throws IOException {
     Consumer<RocksDBException> onCorruption =
         cause -> {
@@ -204,8 +240,7 @@ public final class LedgerStorage implements Closeable {
         deleteIndex(directory);
       }
       try {
-        return new RocksDatabase(
-            Files.createDirectories(directory), BLOCK_CACHE_BYTES, onCorruption);
+        return new RocksDatabase(Files.createDirectories(directory), cacheByteCount, onCorruption);
       } catch (RocksDBException e) {
         if (isCorrupt || !(RocksDatabase.isDamage(e) || RocksDatabase.lacksManifest(directory))) {
           throw new StorageException("cannot open the index in " + directory, e);
