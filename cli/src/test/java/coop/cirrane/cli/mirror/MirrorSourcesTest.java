@@ -127,6 +127,8 @@ class MirrorSourcesTest {
     assertEquals(
         chain.store().findLatestHead().orElseThrow().header().ledgerRoot().toHex(),
         mirror.getJson("/v1/head").get("ledger_root").asText());
+  }
+
   /** Appends a block of 320 KB. */
   private static void addLargeBlock(EngineChain chain) {
     chain.openProposals(

@@ -16,6 +16,7 @@ import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.PageHistory;
 import coop.cirrane.ledger.archive.ArchivedBlock;
+import coop.cirrane.ledger.archive.EntryFilter;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.ProposalBytes;
 import coop.cirrane.ledger.engine.BlockOutcome;
@@ -551,8 +552,8 @@ public final class DiskLedgerStore implements LedgerStore {
   }
 
   /** Only a mirror has that index. Without it, every entry is a candidate. */
-  KeyPrefixIndex.Search searchKeyPrefix(String prefix, IntConsumer addCost) {
-    return new KeyPrefixIndex.Search(prefix.isEmpty() ? null : keyPrefixIndex, prefix, addCost);
+  KeyPrefixIndex.Search searchKeys(EntryFilter filter, IntConsumer addCost) {
+    return new KeyPrefixIndex.Search(keyPrefixIndex, filter, addCost);
   }
 
   void setParallelReads(ParallelReads reads) {

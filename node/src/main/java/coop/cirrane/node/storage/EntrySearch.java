@@ -10,6 +10,9 @@ import java.util.OptionalLong;
  * Finds one page of the entries that match a filter, through {@link EntryTags}. Not thread-safe.
  */
 final class EntrySearch {
+  /** A seek costs about as much as scanning the tags of this many entries. */
+  private static final int MIN_SEEK_DISTANCE = 2_048;
+
   private final StateReader index;
   private final EntryReader reader;
   private final EntryTags tags;
@@ -22,22 +25,19 @@ final class EntrySearch {
     reader = new EntryReader(store);
     tags = EntryTags.forFilter(filter);
     results = new SearchResults(store, reader, filter, maxCount);
-    keys = store.searchKeyPrefix(filter.keyPrefix(), results::addCost);
+    keys = store.searchKeys(filter, results::addCost);
     nextIndex = fromIndex;
   }
 
   EntryPage findPage(long ledgerSize) {
     reader.checkHeld(nextIndex, ledgerSize);
     while (nextIndex < ledgerSize && results.hasCapacity()) {
-      long candidateIndex = keys.skipForward(nextIndex);
-      if (candidateIndex > nextIndex) {
-        nextIndex = candidateIndex;
-        continue;
-      }
       long chunk = nextIndex / EntryTags.CHUNK_ENTRY_COUNT;
       long postedChunk = findPostedChunk(chunk, ledgerSize / EntryTags.CHUNK_ENTRY_COUNT + 1);
       if (postedChunk > chunk) {
         nextIndex = postedChunk * EntryTags.CHUNK_ENTRY_COUNT;
+      } else if (keys.skipForward(nextIndex) > nextIndex) {
+        nextIndex = keys.skipForward(nextIndex);
       } else {
         long endIndex = Math.min(ledgerSize, (chunk + 1) * EntryTags.CHUNK_ENTRY_COUNT);
         long startIndex = nextIndex;
@@ -92,6 +92,8 @@ final class EntrySearch {
       }
     }
     results.addCost(1);
-    return nextIndex < endIndex && results.hasCapacity();
+    return nextIndex < endIndex
+        && results.hasCapacity()
+        && keys.skipForward(nextIndex) - nextIndex < MIN_SEEK_DISTANCE;
   }
 }

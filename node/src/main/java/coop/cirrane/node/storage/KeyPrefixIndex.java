@@ -1,6 +1,7 @@
 package coop.cirrane.node.storage;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -10,6 +11,7 @@ import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.ledger.archive.EntryDetails;
+import coop.cirrane.ledger.archive.EntryFilter;
 import coop.cirrane.ledger.table.StateChange;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -22,7 +24,7 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds entries by the prefix of a key. Each run of consecutive entries has one row per key, in key
+ * Finds entries by a key or its prefix. Each run of consecutive entries has one row per key, in key
  * order, so a search takes one scan per run. The last run is in memory. One thread adds entries,
  * and any thread searches.
  *
@@ -131,7 +133,9 @@ final class KeyPrefixIndex {
    * Returns the matches in the run of {@code ledgerIndex}, or null if that entry is not indexed
    * yet.
    */
-  private @Nullable Run loadRun(long ledgerIndex, String prefix, IntConsumer addCost) {
+  private @Nullable Run loadRun(long ledgerIndex, EntryFilter filter, IntConsumer addCost) {
+    boolean isExact = filter.key() != null;
+    String prefix = requireNonNullElse(filter.key(), filter.keyPrefix());
     BitSet offsets = new BitSet();
     Map.Entry<Long, Long> stored;
     synchronized (this) {
@@ -140,7 +144,8 @@ final class KeyPrefixIndex {
       }
       if (ledgerIndex >= firstIndex) {
         offsetsByKey.tailMap(prefix).entrySet().stream()
-            .takeWhile(key -> key.getKey().startsWith(prefix))
+            .takeWhile(
+                key -> isExact ? key.getKey().equals(prefix) : key.getKey().startsWith(prefix))
             .forEach(key -> key.getValue().forEach(offsets::set));
         return new Run(firstIndex, endIndex, offsets);
       }
@@ -154,7 +159,7 @@ final class KeyPrefixIndex {
         .getIndex()
         .scanState(
             fromKey,
-            Bytes.concat(fromKey, new byte[] {(byte) 0xff}),
+            Bytes.concat(fromKey, new byte[] {(byte) (isExact ? 0 : 0xff)}),
             (_, row) -> {
               int offset = 0;
               for (ByteReader reader = new ByteReader(row);
@@ -171,20 +176,20 @@ final class KeyPrefixIndex {
   /** One request's candidates. An entry that no index covers is a candidate. Not thread-safe. */
   static final class Search {
     private final @Nullable KeyPrefixIndex index;
-    private final String prefix;
+    private final EntryFilter filter;
     private final IntConsumer addCost;
     private @Nullable Run run;
 
-    Search(@Nullable KeyPrefixIndex index, String prefix, IntConsumer addCost) {
-      this.index = index;
-      this.prefix = prefix;
+    Search(@Nullable KeyPrefixIndex index, EntryFilter filter, IntConsumer addCost) {
+      this.index = filter.key() == null && filter.keyPrefix().isEmpty() ? null : index;
+      this.filter = filter;
       this.addCost = addCost;
     }
 
     private @Nullable Run findRun(long ledgerIndex) {
       if (index != null
           && (run == null || ledgerIndex < run.firstIndex || ledgerIndex >= run.endIndex)) {
-        run = index.loadRun(ledgerIndex, prefix, addCost);
+        run = index.loadRun(ledgerIndex, filter, addCost);
       }
       return run;
     }

@@ -40,7 +40,7 @@ final class ReverseEntrySearch {
     this.reader = reader;
     tags = EntryTags.forFilter(filter);
     results = new SearchResults(store, reader, filter, maxCount);
-    keys = store.searchKeyPrefix(filter.keyPrefix(), results::addCost);
+    keys = store.searchKeys(filter, results::addCost);
   }
 
   /** The page is in ledger order, and its next index is the {@code endIndex} of the page before. */

@@ -136,16 +136,19 @@ class QueryIndexesTest {
           String prefix =
               List.of("key-1", "key-" + random.nextInt(90), "k", "node", "z")
                   .get(random.nextInt(5));
-          EntryFilter filter =
-              new EntryFilter(
-                  null, null, null, null, random.nextBoolean() ? Outcome.PASSED : null, prefix);
-          List<Long> expected =
-              LongStream.range(fromIndex, archive.getLedgerSize())
-                  .filter(index -> filter.matches(archive.readEntryDetails(index, 1).getFirst()))
-                  .boxed()
-                  .toList();
-          assertEquals(expected, listMatches(archive, filter, fromIndex, false), prefix);
-          assertEquals(expected, listMatches(archive, filter, fromIndex, true), prefix);
+          Outcome outcome = random.nextBoolean() ? Outcome.PASSED : null;
+          for (EntryFilter filter :
+              List.of(
+                  new EntryFilter(null, null, null, null, outcome, prefix),
+                  new EntryFilter(null, null, null, prefix, outcome))) {
+            List<Long> expected =
+                LongStream.range(fromIndex, archive.getLedgerSize())
+                    .filter(index -> filter.matches(archive.readEntryDetails(index, 1).getFirst()))
+                    .boxed()
+                    .toList();
+            assertEquals(expected, listMatches(archive, filter, fromIndex, false), prefix);
+            assertEquals(expected, listMatches(archive, filter, fromIndex, true), prefix);
+          }
         }
       }
     }
@@ -185,7 +188,10 @@ class QueryIndexesTest {
           countParts(indexes, indexes.listParts(0, 2, height), height).members().get(5));
       assertEquals(readCount, storage.getStore().getBallotBlockReadCount());
 
-      KeyPrefixIndex.Search search = storage.getStore().searchKeyPrefix("o", _ -> {});
+      KeyPrefixIndex.Search search =
+          storage
+              .getStore()
+              .searchKeys(new EntryFilter(null, null, null, null, null, "o"), _ -> {});
       assertEquals(List.of(1L, 0L), List.of(search.skipForward(0), search.skipBackward(1)));
     }
   }
