@@ -131,6 +131,9 @@ public final class RocksDatabase implements AutoCloseable {
         register(new ColumnFamilyOptions(tableOptions))
             .setCompactionStyle(CompactionStyle.UNIVERSAL)
             .setLevel0FileNumCompactionTrigger(10)
+            // The last item applies to all further levels, which only compactions write.
+            .setCompressionPerLevel(
+                List.of(CompressionType.NO_COMPRESSION, CompressionType.ZSTD_COMPRESSION))
             .setCompactionOptionsUniversal(
                 register(new CompactionOptionsUniversal()).setSizeRatio(20).setMinMergeWidth(3));
     DBOptions options =

@@ -2,7 +2,9 @@ package coop.cirrane.node.storage.database;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.primitives.Longs;
 import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.ledger.table.StateReader;
 import coop.cirrane.node.storage.database.RocksDatabase.Table;
@@ -85,6 +87,26 @@ class BufferedDatabaseTest {
             });
         assertEquals(expected, rows, "round " + round);
       }
+    }
+  }
+
+  @Test
+  void compressesOldRowsOfTheIndex() throws RocksDBException {
+    int rowCount = 20_000;
+    try (RocksDatabase database = new RocksDatabase(directory, 1 << 20, _ -> {})) {
+      List<StateChange> rows = new ArrayList<>();
+      for (long height = 0; height < rowCount; height++) {
+        rows.add(
+            new StateChange.Put(
+                Longs.toByteArray(height), Arrays.copyOf(Longs.toByteArray(3 * height), 32)));
+      }
+      database.writeChanges(RocksDatabase.Table.INDEX, rows.subList(0, rowCount / 2), true);
+      database.writeChanges(RocksDatabase.Table.INDEX, rows, true);
+
+      database.compact(RocksDatabase.Table.INDEX);
+
+      long byteCount = database.getFileByteCount(RocksDatabase.Table.INDEX);
+      assertTrue(byteCount < 16L * rowCount, byteCount + " bytes");
     }
   }
 }
