@@ -107,6 +107,44 @@ class ReplayTest extends ClusterTest {
     assertEquals(Set.copyOf(receivedHeights).size(), receivedHeights.size());
   }
 
+  /** After a long pause, the connections that bring new certificates can be the last to reopen. */
+  @Test
+  void learnsTheLengthOfItsReplayFromThePeersThatServeIt() {
+    missBlocks(new ClusterOptions(1, WEIGHTS));
+    long missedHeight = getCommittedHeight();
+    long missedView = cluster.getInvariants().getBlocks().getLast().view();
+    Set<SimulatedNode> servers = new HashSet<>();
+    List<Long> knownViews = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, receiver, message) -> {
+              if (message instanceof Message.ChainRequest
+                  && sender.equals(node)
+                  && node.getHeadHeight() > missedHeight / 4) {
+                knownViews.add(node.getStatus().view());
+              } else if (message instanceof Message.ChainResponse && receiver.equals(node)) {
+                servers.add(sender);
+              }
+              return !receiver.equals(node) || (servers.contains(sender) && isReply(message));
+            });
+    node.start();
+    node.execute(
+        replica ->
+            replica.onMessage(
+                "n0001", new Message.Status(0, missedHeight, List.of(), Optional.empty())));
+    cluster.runUntil(
+        "the node catches up", Duration.ofSeconds(3), () -> node.getHeadHeight() >= missedHeight);
+
+    assertTrue(
+        Collections.min(knownViews) >= missedView,
+        "expected views from " + missedView + " on, got " + knownViews);
+  }
+
+  private static boolean isReply(Message message) {
+    return message instanceof Message.ChainResponse || message instanceof Message.Certificates;
+  }
+
   @Test
   void aSlowReplayDoesNotTakeTheLeadersForSilent() {
     missBlocks(new ClusterOptions(1, WEIGHTS));

@@ -11,6 +11,7 @@ import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.SegmentVerifier;
 import coop.cirrane.core.epoch.NodeSet;
 import coop.cirrane.core.vote.Certificate;
+import coop.cirrane.core.vote.Views;
 import coop.cirrane.ledger.Ledger;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -224,6 +225,9 @@ public final class ChainSync {
     if (isFull) {
       hedgeDelayMs =
           Math.clamp(2 * (replica.getNowMs() - request.sentMs()), MIN_HEDGE_DELAY_MS, hedgeDelayMs);
+      // Other certificates can be stale or absent, and the replay would end at the last of them.
+      replica.send(
+          peerId, new Message.CertificateRequest(context.getEpochNumber(), Views.MAX_VIEW));
     }
     strideBlockCount =
         isFull
