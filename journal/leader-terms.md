@@ -161,6 +161,24 @@ the successor proposed after its wait of 200 ms (`LOST_WINDOW`). It led the next
 
 A finalization that is released within one message delay of the proposal still voids it (`knownIssueASuccessorThatLearnsOfAVoidWindowLateProposesInIt`). That costs one round of nullify votes.
 
+## Two more races
+
+Each failed one of 20,000 seeds. Neither fix changes a signing or voting rule.
+
+| Seed | Cause | Fix | Test, which failed before |
+| --- | --- | --- | --- |
+| 14012903 | A successor lacked the nullification that starts its window. Nodes send it after half a timeout of *waiting*, but they had nothing outstanding, while their timeout for *silence* ran. It came 30 ms before they gave up, and the split votes stalled the window. | Half a timeout of silence sends it too | `LeaderChangeTest.aSilentLeaderGetsTheCertificateThatStartsItsWindowBeforeItsTimeout` |
+| 15010864 | A renewal shifts every later draw, but only the leader of the very next window waited for its finalization. That window was skipped in 44 ms, and the next node proposed at once. | Every leader waits while the highest notarization is that of an unconfirmed renewal | `LeaderTermTest.theLeaderAfterTheSuccessorAwaitsAPendingRenewalToo` |
+
+The first costs one message per node if a new leader of an idle cluster is silent for 200 ms. The second can delay a leader by up to 200 ms after a skipped window. Neither was measured on real nodes.
+
+A faulty node can still release the finalization after that wait, so both `knownIssue` tests of the void window stay. The other options were rejected by reasoning:
+
+| Option | Why not |
+| --- | --- |
+| A notarized renewal view always voids the next window | A notarization can be withheld like a finalization, so the race only moves |
+| A leader hands over once its block lacks a notarization for a timeout and some node has nullified it | It would end a split vote early. But views take that long in an overload, where each change of leader adds to the backlog |
+
 ## Which node keeps the lead
 
 A long term makes the choice of machine matter. A leader hands over after its next block if it has lost a quarter of the last 2 s. That now includes the kernel's steal time: nodes that had lost

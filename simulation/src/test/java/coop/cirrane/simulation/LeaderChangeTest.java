@@ -275,6 +275,32 @@ class LeaderChangeTest extends ClusterTest {
         window, Views.getWindow(getPage(successor, proposal).batch().openingHeader().view()));
   }
 
+  /** No other node has work, so only the successor's silence shows that it lacks something. */
+  @Test
+  void aSilentLeaderGetsTheCertificateThatStartsItsWindowBeforeItsTimeout() {
+    start(createOptions(1, 7));
+    rotateLeaderUntil(leader -> !isNextLeader(leader));
+    advanceSeconds(1);
+    long window = getWindow() + 1;
+    SimulatedNode successor = cluster.getNode(cluster.getSchedule().getLeader(window));
+    long healMs = cluster.getWallTimeMs() + 170;
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, receiver, message) ->
+                !(sender.equals(successor) && message instanceof Message.CertificateRequest)
+                    && !(receiver.equals(successor)
+                        && carries(message, VoteKind.NULLIFY)
+                        && (cluster.getWallTimeMs() < healMs
+                            || !(message instanceof Message.Certificates))));
+
+    cluster.getLeader().execute(Replica::yieldLeadership);
+    advanceSeconds(2);
+
+    assertEquals(window, Views.getWindow(successor.getStatus().view()));
+    assertEquals(window, getWindow());
+  }
+
   @Test
   void theEndOfALoadReplacesNoLeader() {
     startLoad(1);

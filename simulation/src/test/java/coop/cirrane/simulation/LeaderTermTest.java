@@ -348,11 +348,7 @@ class LeaderTermTest extends ClusterTest {
               }
               return !receiver.equals(successor)
                   || voidMs >= (message instanceof Message.Certificates ? hiddenMs : 300)
-                  || Messages.listStatements(message).stream()
-                      .noneMatch(
-                          statement ->
-                              statement.kind() == VoteKind.FINALIZE
-                                  && Terms.isRenewalView(statement.view()));
+                  || !carriesRenewal(message);
             });
     submitUntil(() -> getView() % Views.WINDOW_LENGTH >= 25);
     cluster.advanceTime(Duration.ofMillis(150));
@@ -367,6 +363,13 @@ class LeaderTermTest extends ClusterTest {
     return hasProposed[0];
   }
 
+  private static boolean carriesRenewal(Message message) {
+    return Messages.listStatements(message).stream()
+        .anyMatch(
+            statement ->
+                statement.kind() == VoteKind.FINALIZE && Terms.isRenewalView(statement.view()));
+  }
+
   @Test
   void theSuccessorLearnsOfAVoidWindowFromTheOtherNodes() {
     assertFalse(proposesInVoidWindow(0));
@@ -376,6 +379,67 @@ class LeaderTermTest extends ClusterTest {
   @Tag("known-issue")
   void knownIssueASuccessorThatLearnsOfAVoidWindowLateProposesInIt() {
     assertTrue(proposesInVoidWindow(300), "once this is fixed, expect false");
+  }
+
+  /**
+   * Ends a term in its renewal views, and delays the nullification of the void window by {@code
+   * voidMs}. The node with the second draw lacks the finalizations of those views, so it takes the
+   * window after the void one for its own. Returns whether it proposed there.
+   */
+  private boolean proposesAfterVoidWindow(long voidMs) {
+    startCluster();
+    rotateLeaderUntil(
+        _ ->
+            LongStream.range(0, 3)
+                    .map(offset -> Views.getWindow(getView()) + offset)
+                    .map(cluster.getSchedule()::getLeader)
+                    .distinct()
+                    .count()
+                == 3);
+    SimulatedNode leader = cluster.getLeader();
+    long nextWindow = Views.getWindow(getView()) + 2;
+    SimulatedNode second = cluster.getNode(cluster.getSchedule().getLeader(nextWindow));
+    long[] voidStartMs = {Long.MAX_VALUE};
+    boolean[] hasProposed = {false};
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, receiver, message) -> {
+              long nowMs = cluster.getWallTimeMs();
+              if (message instanceof Message.Vote vote
+                  && vote.statement().window() == nextWindow - 1) {
+                voidStartMs[0] = Math.min(voidStartMs[0], nowMs);
+                return nowMs - voidStartMs[0] >= voidMs;
+              }
+              hasProposed[0] |=
+                  message instanceof Message.BlockProposal proposal
+                      && proposal.block().block().header().leaderIndex() == second.getIndex()
+                      && Views.getWindow(proposal.block().block().view()) == nextWindow;
+              return !receiver.equals(second)
+                  || nowMs - voidStartMs[0] >= 1_000
+                  || !carriesRenewal(message);
+            });
+    submitUntil(() -> getView() % Views.WINDOW_LENGTH >= 26);
+
+    leader.execute(Replica::yieldLeadership);
+    cluster.advanceTime(Duration.ofMillis(80));
+    SignedProposal proposal =
+        client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME);
+    second.execute(replica -> replica.submitProposal(proposal));
+
+    submitForWindows(3);
+    return hasProposed[0];
+  }
+
+  @Test
+  void theLeaderAfterTheSuccessorAwaitsAPendingRenewalToo() {
+    assertFalse(proposesAfterVoidWindow(0));
+  }
+
+  @Test
+  @Tag("known-issue")
+  void knownIssueTheLeaderAfterTheSuccessorProposesIfItLearnsOfAVoidWindowLate() {
+    assertTrue(proposesAfterVoidWindow(150), "once this is fixed, expect false");
   }
 
   private SimulatedNode getSuccessor() {

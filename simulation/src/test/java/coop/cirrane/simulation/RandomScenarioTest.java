@@ -2,18 +2,14 @@ package coop.cirrane.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import coop.cirrane.simulation.byzantine.BehaviorKind;
-import coop.cirrane.simulation.invariant.Violation;
 import coop.cirrane.simulation.scenario.HolderCrashScenario;
 import coop.cirrane.simulation.scenario.RandomScenario;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -40,22 +36,11 @@ class RandomScenarioTest {
         () -> new RandomScenario(seed).run(), "reproduce with: bin/simulate trace " + seed);
   }
 
-  /**
-   * Expected failure. A faulty node completes a nullification, and the honest successor, which
-   * ignores that node, gets it one timeout after two honest nodes. These nullify its first view, so
-   * that view has no quorum of either vote kind until the window's time limit.
-   */
-  @Test
-  @Tag("known-issue")
-  void knownIssueALateNullificationStallsTheSuccessorsWindow() {
-    Violation violation =
-        assertThrows(
-            Violation.class,
-            () -> new RandomScenario(14_012_903).run(),
-            "once this is fixed, expect no violation");
-    assertTrue(
-        violation.getMessage().startsWith(Violation.Kind.PROPOSAL_DELAY.name()),
-        violation.getMessage());
+  /** Each lost an honest leader's window: by a late nullification, and by a late renewal. */
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {14_012_903, 15_010_864})
+  void racesAtAChangeOfLeaderBreakNoInvariant(long seed) {
+    assertDoesNotThrow(() -> new RandomScenario(seed).run());
   }
 
   static LongStream listClockSeeds() {

@@ -99,7 +99,7 @@ public final class ProgressMonitor {
     } else if (waitMs >= timeoutMs / 2) {
       certificateFetcher.requestCertificates(timeoutMs / 2, waitMs >= timeoutMs);
     }
-    if (!isLeader && waitMs >= timeoutMs / 2) {
+    if (!isLeader && Math.max(waitMs, pacemaker.getLeaderSilenceMs()) >= timeoutMs / 2) {
       certificateFetcher.informLeader();
     }
     if (!isLeader

@@ -206,12 +206,13 @@ public final class Proposer {
     return viewWindow == window || (viewWindow == window + 1 && context.isContinued(viewWindow));
   }
 
-  /** Returns whether a finalization that gives {@code window} to the predecessor is likely. */
+  /** Returns whether a finalization is likely that shifts the draws, up to {@code window}. */
   private boolean isRenewalPending(long window) {
     long notarizedView = certificates.getNotarizedView();
+    long renewedWindow = Views.getWindow(notarizedView) + 1;
     return Terms.isRenewalView(notarizedView)
-        && Views.getWindow(notarizedView) == window - 1
-        && !context.isContinued(window)
+        && renewedWindow <= window
+        && !context.isContinued(renewedWindow)
         && pacemaker.getIdleMs() < pacemaker.getTimeoutMs() / 2;
   }
 

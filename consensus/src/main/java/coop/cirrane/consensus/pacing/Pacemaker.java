@@ -106,6 +106,11 @@ public final class Pacemaker {
     return context.getNowMs() - waitStartMs;
   }
 
+  /** Returns how long the leader has been silent. That counts even while nothing is outstanding. */
+  public long getLeaderSilenceMs() {
+    return presence.getSilenceMs(window.number);
+  }
+
   /** Returns the time since this node learned of a new notarization. */
   public long getIdleMs() {
     return context.getNowMs() - notarizedMs;
@@ -485,7 +490,7 @@ public final class Pacemaker {
 
   /** An idle leader gets one more heartbeat, since its silence delays nothing yet. */
   private boolean isSilent() {
-    return presence.getSilenceMs(window.number)
+    return getLeaderSilenceMs()
         >= getTimeoutMs() + (clock.isRunning() ? 0 : Tuning.HEARTBEAT_INTERVAL_MS);
   }
 }
