@@ -137,6 +137,24 @@ class RecordPoolLoadTest {
   }
 
   @Test
+  void eachStepTakesFurtherUsefulRecordsOfOneSigner() {
+    PoolFixture fixture = new PoolFixture(100);
+    long number = fixture.openProposals(20, 600_000);
+    for (int offset = 0; offset < 20; offset++) {
+      fixture.send(1, fixture.signSingle(number + offset, "y", 1));
+    }
+
+    fixture.chain.commitBlock(
+        executor -> {
+          RecordPacker packer = fixture.createPacker(executor);
+          packer.takeSingles();
+          packer.takeSingles();
+        });
+
+    assertEquals(16, fixture.offerCount);
+  }
+
+  @Test
   void aLightNodesRecordPassesABacklogIfAHeavyNodeEscalatesIt() {
     PoolFixture fixture =
         new PoolFixture(
