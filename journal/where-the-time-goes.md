@@ -182,3 +182,7 @@ The p99 is 2.9 times the limit under prompt votes and 5.4 times under delayed on
 ## After the change to backlog detection
 
 The question: do terms now outlast an overload on 600 nodes, and what do the real leader and followers compute meanwhile? The simulator only guesses at a cold leader, and one machine has neither the 600 senders nor their delays.
+
+## With a central leader, early blocks and the changes for overloads
+
+The questions: do the slower followers sustain early blocks under prompt votes, which fixed 50 ms blocks once overran? Does the lead settle in the middle region? And do the ledger's queues now drain after a pause and an overload?
