@@ -24,6 +24,7 @@ They are in reading order.
 | [stalled-leaders](stalled-leaders.md) | A leader owes a heartbeat when a view is late, so a stall shows before the timeout. |
 | [slow-nodes](slow-nodes.md) | A slow node declines its own windows. |
 | [block-pacing](block-pacing.md) | The block interval grows with the number of unnotarized blocks. |
+| [overload](overload.md) | In an overload the leader stays, records come before openings, and queues hold half a second. |
 | [fair-admission](fair-admission.md) | Each member gets a share of a block, and a queue that follows its own drain rate. |
 | [consensus-structure](consensus-structure.md) | The safety rules are pure functions, and one step loop drives the components. |
 

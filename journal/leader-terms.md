@@ -140,7 +140,7 @@ The first `aBacklogLastsWhileInputsAreOverdue` dropped a proposal for 3.5 s and 
 | Every block's lateness counts from its parent | The steady state has 110 ms between blocks, which would bring it much closer to the 400 ms |
 | Inherited inputs do not count at all | A faulty leader could omit them for its whole cycle |
 
-Two limits slow the drain while blocks are rare. Neither was changed, since that needs a run on 600 nodes:
+Two limits slow the drain while blocks are rare. Neither was changed then. [A later run](overload.md) refuted the second:
 
 - **Records.** Blocks held about 400, far below the 1,024 prompt ones that are allowed. The packer's 60 ms per block is the likely limit. By reading, a node's window of unrecorded records is no limit, since
   waiting choices share the next record.
