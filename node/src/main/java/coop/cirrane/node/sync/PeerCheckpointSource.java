@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -131,14 +132,27 @@ final class PeerCheckpointSource implements CheckpointSource {
     }
   }
 
-  /** Asks for as many of {@code requests} as fit in one message. */
+  /**
+   * Asks for as many of {@code requests} as fit in one message. A server pauses for three times the
+   * duration of a costly response, which can outlast the next request's timeout. Losing the
+   * offering peer discards the import, so it is asked twice once rows have arrived.
+   */
   private Call sendRequest(String peerId, List<RowRequest> requests) {
     List<RowRequest> share = requests.subList(0, countFittingRequests(requests));
+    Supplier<CompletableFuture<Optional<SyncMessage.Rows>>> send =
+        () ->
+            client.sendRequest(
+                peerId, new SyncMessage.RowsRequest(height, share), SyncMessage.Rows.class);
+    boolean allowsRetry = peerId.equals(offeringPeerId) && rowCount > 0;
     return new Call(
         peerId,
         share,
-        client.sendRequest(
-            peerId, new SyncMessage.RowsRequest(height, share), SyncMessage.Rows.class));
+        send.get()
+            .thenCompose(
+                rows ->
+                    rows.isEmpty() && allowsRetry
+                        ? send.get()
+                        : CompletableFuture.completedFuture(rows)));
   }
 
   private static int countFittingRequests(Iterable<RowRequest> requests) {

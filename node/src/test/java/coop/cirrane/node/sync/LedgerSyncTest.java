@@ -220,6 +220,25 @@ class LedgerSyncTest {
   }
 
   @Test
+  void keepsAnImportWhoseOfferingPeerMissesOneTimeout() throws Exception {
+    extendChain(100);
+    AtomicInteger responseCount = new AtomicInteger();
+    String peerId = PEER_IDS.getFirst();
+    bootstrapPeerIds = List.of(peerId);
+    startPeer(
+        peerId,
+        chainStore,
+        body ->
+            body instanceof SyncMessage.Rows && responseCount.incrementAndGet() == 3
+                ? Optional.empty()
+                : Optional.of(body));
+    restartNode();
+
+    assertTrue(sync.fetchCheckpointIfBehind(Duration.ofSeconds(8)));
+    assertTrue(responseCount.get() > 3, "responseCount " + responseCount);
+  }
+
+  @Test
   void backfillsFromABootstrapPeerOutsideTheSnapshot() throws Exception {
     extendChain(100);
     bootstrapPeerIds = List.of("bootstrap:old");
