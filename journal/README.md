@@ -141,7 +141,7 @@ These explain the earlier releases, and why their designs did not last.
   [leader-load](leader-load.md), [leader-saturation](leader-saturation.md), [webhook-path](webhook-path.md), [node-footprint](node-footprint.md),
   [resident-memory-rise](resident-memory-rise.md), [memory-under-readers](memory-under-readers.md), [million-open-proposals](million-open-proposals.md),
   [component-measurements](component-measurements.md)
-- **Starts and catch-up:** [restart-time](restart-time.md), [startup-time](startup-time.md), [catch-up](catch-up.md)
+- **Starts and catch-up:** [restart-time](restart-time.md), [startup-time](startup-time.md), [catch-up](catch-up.md), [return-timeline](return-timeline.md)
 - **Earlier releases:** [baseline](baseline.md), [performance-0.1.0](performance-0.1.0.md), [latency-0.1.0.svg](latency-0.1.0.svg), [command-times](command-times.md),
   [regression-since-0.1.0](regression-since-0.1.0.md), [cost-of-the-fixes](cost-of-the-fixes.md), [final-checks](final-checks.md)
 - **Benchmark tools:** [load-generator](load-generator.md), [delayed-pattern](delayed-pattern.md), [replay-benchmark](replay-benchmark.md),

@@ -20,7 +20,7 @@ The emulated BLS secrets are consecutive numbers. A certificate then costs one s
 It leaves out the node's turns as a collector of votes and as a relay of records, clients and receipts, and the network's delays and losses. The emulated voters have one window of unrecorded records, and sign
 2,000 to 3,700 records a second under `delayed`, depending on the emulation's own speed. 600 real nodes signed 5,300 to 7,200. So it compares builds, and predicts no cluster's latency.
 
-`ChainBenchmark` takes a directory from `--keep`, and only decodes, executes and commits its chain. Each run then does the same work, and checks that a change leaves every hash as it was.
+`ChainBenchmark` takes a directory from `--keep`, and only decodes, executes and commits its chain. Each run then does the same work, and checks that a change leaves every hash as it was. With `--replay` it executes the blocks as a returning node does.
 
 ## What went wrong
 
