@@ -15,9 +15,9 @@ class CentralLeaderTest extends ClusterTest {
   private static final int CENTRAL_REGION_INDEX = 0;
 
   /** Starts the first cluster from {@code firstSeed} on whose first leader is remote. */
-  private SimulatedNode startWithRemoteLeader(int firstSeed) {
+  private SimulatedNode startWithRemoteLeader(int firstSeed, int nodeCount) {
     for (int seed = firstSeed; ; seed++) {
-      start(createOptions(seed, NODE_COUNT));
+      start(createOptions(seed, nodeCount));
       if (cluster.getLeader().getRegionIndex() != CENTRAL_REGION_INDEX) {
         return cluster.getLeader();
       }
@@ -27,7 +27,7 @@ class CentralLeaderTest extends ClusterTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 100})
   void anIdleClusterSettlesOnACentralLeaderAndThenWritesNothing(int firstSeed) {
-    startWithRemoteLeader(firstSeed);
+    startWithRemoteLeader(firstSeed, NODE_COUNT);
 
     advanceSeconds(50);
 
@@ -39,7 +39,7 @@ class CentralLeaderTest extends ClusterTest {
 
   @Test
   void aRemoteLeaderWithWorkHandsOverAfterAMinute() {
-    SimulatedNode remoteLeader = startWithRemoteLeader(1);
+    SimulatedNode remoteLeader = startWithRemoteLeader(1, NODE_COUNT);
 
     submitProposalsFor(Duration.ofSeconds(55));
     assertEquals(remoteLeader, cluster.getLeader());
@@ -50,7 +50,7 @@ class CentralLeaderTest extends ClusterTest {
 
   @Test
   void aRemoteLeaderStaysIfTheCentralNodesWouldDecline() {
-    SimulatedNode remoteLeader = startWithRemoteLeader(1);
+    SimulatedNode remoteLeader = startWithRemoteLeader(1, NODE_COUNT);
     // The two that remain have too little weight.
     cluster.getNodes().stream()
         .filter(node -> node.getRegionIndex() == CENTRAL_REGION_INDEX)
@@ -60,6 +60,25 @@ class CentralLeaderTest extends ClusterTest {
     advanceSeconds(40);
 
     assertEquals(remoteLeader, cluster.getLeader());
+  }
+
+  @Test
+  void distancesFromASlowStartAreSoonReplaced() {
+    SimulatedNode remoteLeader = startWithRemoteLeader(1, 200);
+    setCentralSendDelayMs(60);
+    advanceSeconds(16);
+    assertEquals(remoteLeader, cluster.getLeader());
+
+    setCentralSendDelayMs(0);
+    advanceSeconds(10);
+
+    assertNotEquals(remoteLeader, cluster.getLeader());
+  }
+
+  private void setCentralSendDelayMs(int delayMs) {
+    cluster.getNodes().stream()
+        .filter(node -> node.getRegionIndex() == CENTRAL_REGION_INDEX)
+        .forEach(node -> cluster.getNetwork().setSendDelayMs(node, delayMs));
   }
 
   @Test

@@ -26,6 +26,7 @@ public final class ClockProbe {
   private final ViewTimeout timeout;
   private final StepDelays delays;
   private final BlockClock clock;
+  private final long startMs;
   private final NetworkPosition position = new NetworkPosition();
 
   /** The rounds that a third of the weight did not answer in time, newest first. */
@@ -45,6 +46,7 @@ public final class ClockProbe {
     this.delays = delays;
     this.timeout = timeout;
     this.replica = replica;
+    startMs = replica.getNowMs();
     dueMs = drawDueMs(Tuning.CLOCK_PROBE_INTERVAL_MS);
   }
 
@@ -117,7 +119,8 @@ public final class ClockProbe {
             || isLinkSlow()
             || context.getNowMs() >= dueMs)) {
       lastRoundMs = context.getNowMs();
-      dueMs = drawDueMs(Tuning.CLOCK_PROBE_INTERVAL_MS * intervalFactor);
+      dueMs =
+          drawDueMs(computeIntervalMs(context, Tuning.CLOCK_PROBE_INTERVAL_MS * intervalFactor));
       Round round =
           new Round(context.getEpochNumber(), context.nextRandomLong(), new PeerClocks(context));
       currentRound = round;
@@ -125,6 +128,14 @@ public final class ClockProbe {
           context.schedule.streamHeavyNodes().filter(index -> index != context.selfIndex),
           new Message.ClockQuery(round.epochNumber(), round.nonce()));
     }
+  }
+
+  /** Leaders compare their distance with the heavy nodes', whose first rounds meet a busy start. */
+  private long computeIntervalMs(EpochContext context, long usualMs) {
+    return NetworkPosition.isMeasurable(context)
+            && context.schedule.streamHeavyNodes().anyMatch(index -> index == context.selfIndex)
+        ? Math.clamp((context.getNowMs() - startMs) / 3, Tuning.CLOCK_PROBE_ROUND_MS, usualMs)
+        : usualMs;
   }
 
   private void checkClockStep() {

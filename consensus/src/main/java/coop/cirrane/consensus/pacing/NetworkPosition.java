@@ -1,7 +1,6 @@
 package coop.cirrane.consensus.pacing;
 
 import coop.cirrane.consensus.host.EpochContext;
-import coop.cirrane.consensus.protocol.Schedule;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -43,6 +42,11 @@ public final class NetworkPosition {
     return distanceMs != UNKNOWN_DISTANCE_MS && distanceMs - centralDistanceMs >= MIN_GAIN_MS;
   }
 
+  static boolean isMeasurable(EpochContext context) {
+    return context.schedule.getZones().size() > 1
+        && context.schedule.getHeavyNodeCount() >= MIN_SAMPLE_COUNT;
+  }
+
   void evaluateRound(EpochContext context, PeerClocks answers) {
     distanceMs = Math.min(measureDistanceMs(context, answers), distanceMs + MAX_RISE_MS);
     centralDistanceMs =
@@ -55,12 +59,11 @@ public final class NetworkPosition {
 
   /** A zone's fastest answer stands for all of its nodes, since it has waited in no queue. */
   private static long measureDistanceMs(EpochContext context, PeerClocks answers) {
-    List<Schedule.Zone> zones = context.schedule.getZones();
-    if (zones.size() == 1 || context.schedule.getHeavyNodeCount() < MIN_SAMPLE_COUNT) {
+    if (!isMeasurable(context)) {
       return UNKNOWN_DISTANCE_MS;
     }
     List<ZoneDistance> zoneDistances =
-        zones.stream()
+        context.schedule.getZones().stream()
             .map(zone -> measureZone(context, answers, zone.nodesByWeight()))
             .sorted(Comparator.comparingLong(ZoneDistance::roundTripMs))
             .toList();
