@@ -154,3 +154,16 @@ was 10 to 15% slower per unit of work; other changes lie between them.
 | 50 ms | 16.0 | 0.52 | 179 ms | 441; 636 ms | 6,354 ms |
 
 BLS needed no change. In the profile of unanimous votes, certificates took 9% of a follower's replica thread, about 1.5 ms per block, and its signer thread 1.2 ms per block.
+
+## An early block once the ballots are complete
+
+With a leader in the middle region, the ballots on a block are back about 105 ms after it left. At 70 ms they wait for the second block after it, at 140 ms.
+
+| Option | Verdict |
+| --- | --- |
+| One block per round of ballots | By arithmetic it gains 43 ms after the opening, and loses up to 31 before it. Not built |
+| A fixed 50 ms | It also applies under delayed votes and in a pause, where it gains little and the followers have no time |
+| **50 ms once voters with 85% of the weight have answered a block since the last build** | Chosen. The pace locks to half of the round, and never falls below that of 70 ms. The leader's load still lengthens it |
+
+The count needs no tally and no signature check, and 85% avoids the flaw of the first decided threshold. [On 600 nodes](where-the-time-goes.md#with-a-central-leader-early-blocks-and-the-changes-for-overloads), one run each, the p99 was 391 against 408 ms under
+unanimous votes and 512 against 533 under independent ones, although the run with early blocks had the worse leaders and a handover. The first 30 s were 20 ms worse. Under delayed votes the rate of blocks stayed near 10 a second.

@@ -29,3 +29,10 @@ A leader is remote if nodes with 15% of the weight claim a distance that is at l
 One objection already ends a term after 1.5 s of work. The draw and the voting rules are unchanged.
 
 Ledgers with fewer than 24 heavy nodes do not use the rule. A zone has few answers there, so a busy node would pass for a distant one.
+
+## On 600 nodes
+
+In the first run (`127ca6cb`), a leader in the west kept its term through 12 idle seconds before the load. It handed over after its minute, which gave one second a p99 of 697 ms, and the step of 25 s one of 512 ms. The other seconds had 398 to 482.
+Three later handovers came in pauses of the load, and the last leader was central.
+
+The heavy nodes had measured their distance only once by then, while all 600 were connecting and compiling, and their next round was due 50 to 150 s later. That is the likely cause. They now repeat it after a third of their uptime.

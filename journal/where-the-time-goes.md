@@ -183,6 +183,34 @@ The p99 is 2.9 times the limit under prompt votes and 5.4 times under delayed on
 
 The question: do terms now outlast an overload on 600 nodes, and what do the real leader and followers compute meanwhile? The simulator only guesses at a cold leader, and one machine has neither the 600 senders nor their delays.
 
+One run of `7aeba6f1`. **They did not.** The overload had 3,345 decisions a second. Eight nodes led in it and the next 20 s, which had 3.2 blocks a second, 945 refusals, 4 unexpected expiries and a p99 of 15 s.
+The leaders were 12 to 43% idle meanwhile, so limits set the pace, and not their cores. The pause had a p99 of 5,820 ms, and nearly all of that delay arose after the resume.
+
+| Share of the replica thread, by async-profiler | Follower, `unanimous` | Follower, `delayed` | Leader, `delayed` |
+| --- | --- | --- | --- |
+| Its CPU time, ms/s | 284 | 380 | 559 |
+| Certificates | 18% | 10% | 6% |
+| Receiving and decoding a block's parts | 10% | 14% | |
+| Counting records | Under 2% | 20% | 13%, and 10% to assess and verify them |
+| Deciding, the map of values and the state's rows | 17% | 16% | 10% |
+| Commits | 14% | 11% | 9% |
+
+No single function had over 7%.
+
 ## With a central leader, early blocks and the changes for overloads
 
 The questions: do the slower followers sustain early blocks under prompt votes, which fixed 50 ms blocks once overran? Does the lead settle in the middle region? And do the ledger's queues now drain after a pause and an overload?
+
+One run of `127ca6cb`, and then its first three steps on the same machines with `block_interval_ms` set to 70, which turns early blocks off. Cells are the p50 and the p99 of the worst threshold, in ms.
+
+| Step | `127ca6cb` | Its leader's region | With 70 ms, and a leader in the middle |
+| --- | --- | --- | --- |
+| `cold` | 343; 538 | West | 328; 518 |
+| `unanimous` | 327; 391 | West | 322; 408 |
+| `independent` | 343; 512 | West | 362; 533 |
+| `mean-rate` | 227; 318 | Middle | |
+| `delayed` | 378; 625 | Middle | |
+| `pause-delayed` | 447; 1,862 | Middle | |
+
+The followers sustained 16.5 blocks a second, for 0.08 to 0.11 more of the median core. [The lead did not settle before the load](central-leader.md#on-600-nodes). The overload had 3,646 decisions a second. The next 20 s had
+308 refusals, no unexpected expiry and a p99 of 2.3 s, so the ledger no longer collapsed, but it had not recovered.
