@@ -105,6 +105,13 @@ final class PendingProposal {
         && holders.stream().anyMatch(holder -> holder.hasReceiptAfter(creationTimeNs));
   }
 
+  /** Returns whether it is backlogged, and a holder that is not down has sent another receipt. */
+  boolean isBackloggedAtWorkingHolder(long nowNs) {
+    return isBacklogged(nowNs)
+        && holders.stream()
+            .anyMatch(holder -> !holder.isDown(nowNs) && holder.hasReceiptAfter(creationTimeNs));
+  }
+
   /** Returns {@link Long#MAX_VALUE} if the deadline is unknown, or had passed at the submission. */
   long getLifetimeNs() {
     return lifetimeMs > 0 ? TimeUnit.MILLISECONDS.toNanos(lifetimeMs) : Long.MAX_VALUE;

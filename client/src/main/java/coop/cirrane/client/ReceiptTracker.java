@@ -339,7 +339,7 @@ final class ReceiptTracker implements StreamPool.Listener {
    * verification does not know that yet, and a second receipt would put it further behind.
    */
   private boolean isOverdue(PendingProposal pending, long nowNs) {
-    long dueNs = pending.sendTimeNs + computeHedgeDelayNs(pending);
+    long dueNs = pending.sendTimeNs + computeHedgeDelayNs(pending, budget, nowNs);
     return nowNs - dueNs >= 0
         && pending.holders.stream()
             .noneMatch(holder -> pool.hasUnverifiedBundleBefore(holder, dueNs));
@@ -348,10 +348,12 @@ final class ReceiptTracker implements StreamPool.Listener {
   /**
    * A node that gets an open proposal reads all its blocks for the receipt. So a third one gets it
    * late if the two holders deliver other receipts, since its ballots are then most likely missing.
+   * That also holds for a backlog whose nodes lag.
    */
-  private long computeHedgeDelayNs(PendingProposal pending) {
+  static long computeHedgeDelayNs(PendingProposal pending, ResendBudget budget, long nowNs) {
     long delayNs = Math.max(pending.hedgeDelayNs, budget.getUsualLatencyBoundNs());
     return pending.isHeldByWorkingPair()
+            || (!pending.hasSpareStandby() && pending.isBackloggedAtWorkingHolder(nowNs))
         ? Math.clamp(
             TimeUnit.MILLISECONDS.toNanos(pending.lifetimeMs / 2),
             delayNs,

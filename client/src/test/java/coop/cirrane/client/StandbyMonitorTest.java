@@ -216,6 +216,19 @@ class StandbyMonitorTest {
     assertNull(ReceiptTracker.findResendCause(backlogged, budget, nowNs + 600_000_000_000L));
   }
 
+  @Test
+  void aBacklogWhoseNodesLagIsHedgedOnlyAfterHalfOfItsLifetime() throws InterruptedException {
+    StreamPool pool = openPool(context.selectEventLoop());
+    var backlogged = createPending(pool, Duration.ofSeconds(10), Duration.ofSeconds(60));
+    long nowNs = System.nanoTime();
+    var budget = new ResendBudget(nowNs);
+    pool.getConnections().getFirst().recordReceipt(nowNs);
+    assertEquals(0, ReceiptTracker.computeHedgeDelayNs(backlogged, budget, nowNs));
+
+    pool.getConnections().forEach(node -> node.applyPong(new StreamFrame.Pong(true, 1), 100));
+    assertEquals(30_000_000_000L, ReceiptTracker.computeHedgeDelayNs(backlogged, budget, nowNs));
+  }
+
   private static final class OpenCounter implements StreamPool.Listener {
     final Semaphore openPermits = new Semaphore(0);
 

@@ -31,8 +31,11 @@ import org.jspecify.annotations.Nullable;
  * journal/receipt-cost.md.
  */
 final class PreparedReceipts {
-  /** Holds a pause of 30 s for a fifth of the peak, under the delayed votes of 600 nodes. */
-  static final long MAX_BYTE_COUNT = 96 << 20;
+  /**
+   * A pause of 30 s takes about 100 MiB for a fifth of the peak, under the delayed votes of 600
+   * nodes. The passes for evicted proposals need more memory than their eviction frees.
+   */
+  static final long MAX_BYTE_COUNT = 144 << 20;
 
   /** A served proposal stays for this long, since it can have several subscribers. */
   private static final long SERVED_RETENTION_MS = 2_000;
