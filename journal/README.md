@@ -253,7 +253,7 @@ Most of these describe a bug and its fix. Those on sheets, ballot sets, late rec
   [late-vote-accuses-rejoined-node](late-vote-accuses-rejoined-node.md), [missing-history-hides-late-record](missing-history-hides-late-record.md),
   [old-epochs-hide-ballot](old-epochs-hide-ballot.md), [overdue-ballots-hide-offense](overdue-ballots-hide-offense.md), [padding-hides-ballot](padding-hides-ballot.md),
   [pause-delays-offense](pause-delays-offense.md), [rejoin-excuses-changed-choice](rejoin-excuses-changed-choice.md),
-  [replay-drops-double-ballot](replay-drops-double-ballot.md), [restart-hides-conflicting-ballot](restart-hides-conflicting-ballot.md),
+  [replay-drops-double-ballot](replay-drops-double-ballot.md), [restart-hides-conflicting-ballot](restart-hides-conflicting-ballot.md), [restored-votes-look-late](restored-votes-look-late.md),
   [restored-node-accused](restored-node-accused.md), [sigterm-drops-closed-epoch-ballot](sigterm-drops-closed-epoch-ballot.md),
   [unrecorded-changed-choice](unrecorded-changed-choice.md)
 - **Held signatures:** [claim-archive-attempt](claim-archive-attempt.md), [claim-checkpoint-clock-origin](claim-checkpoint-clock-origin.md),

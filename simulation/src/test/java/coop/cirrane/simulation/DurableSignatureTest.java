@@ -535,6 +535,18 @@ class DurableSignatureTest extends OffenseTest {
     assertProved(OffenseKind.DOUBLE_NOTARIZE);
   }
 
+  /** The log still has the votes of windows that have moved to their rows. */
+  @Test
+  void aRestartForwardsNoVoteThatAStoredCertificateIncludes() {
+    for (int count = 0; count < 4; count++) {
+      submitProposals(200);
+      advanceSeconds(35);
+    }
+    restartHonestNodes(Restart.POWER_LOSS);
+    advanceSeconds(5);
+    assertNoForwarding();
+  }
+
   /** The table keeps the windows of 64 epochs. */
   @ParameterizedTest(name = "{0}")
   @EnumSource(names = {"DOUBLE_FINALIZE", "FINALIZE_AND_NULLIFY"})

@@ -172,10 +172,19 @@ final class VoteTable implements EpochVerifier.Listener {
     }
   }
 
-  /** Takes back an entry of an earlier process. Requires an epoch that has started. */
+  /**
+   * Takes back an entry of an earlier process. Requires an epoch that has started. A row omits the
+   * votes that its certificates include, so they look late, and would delay those that are.
+   */
   void restoreEntry(LogEntry.WindowEntry entry) {
     VoteWindow window = getWindow(entry.getEpochView());
-    applyEntry(window, entry, (signerIndex, vote) -> holdVote(window, signerIndex, vote, true));
+    applyEntry(
+        window,
+        entry,
+        (signerIndex, vote) -> {
+          boolean isInRow = window.wasReduced && window.isCertified(signerIndex, vote.statement());
+          holdVote(window, signerIndex, vote, !isInRow);
+        });
     evictIfFull();
   }
 

@@ -293,7 +293,7 @@ final class VoteWindow {
     return entries;
   }
 
-  private boolean isCertified(int signerIndex, Statement statement) {
+  boolean isCertified(int signerIndex, Statement statement) {
     OfVote certificate = certificates.get(statement);
     return certificate != null && certificate.attestation().hasSigner(signerIndex);
   }
