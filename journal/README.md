@@ -137,7 +137,7 @@ These explain the earlier releases, and why their designs did not last.
 
 - **Latency at scale:** [rules-4-at-600-nodes](rules-4-at-600-nodes.md), [where-the-time-goes](where-the-time-goes.md), [runs-at-600-nodes](runs-at-600-nodes.md),
   [low-rate-latency](low-rate-latency.md), [peer-comparison](peer-comparison.md)
-- **Cost of a node:** [execution-cost](execution-cost.md), [receipt-cost](receipt-cost.md), [bytes-per-decision](bytes-per-decision.md), [cpu-cost](cpu-cost.md),
+- **Cost of a node:** [execution-cost](execution-cost.md), [receipt-cost](receipt-cost.md), [bytes-per-decision](bytes-per-decision.md), [cpu-cost](cpu-cost.md), [block-cost](block-cost.md),
   [leader-load](leader-load.md), [leader-saturation](leader-saturation.md), [webhook-path](webhook-path.md), [node-footprint](node-footprint.md),
   [resident-memory-rise](resident-memory-rise.md), [memory-under-readers](memory-under-readers.md), [million-open-proposals](million-open-proposals.md),
   [component-measurements](component-measurements.md)
