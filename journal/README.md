@@ -79,6 +79,7 @@ They are in reading order.
 | [range-receipts](range-receipts.md) | A receipt ties each ballot to its proposal through hashes that the voter signed. |
 | [proposal-stream](proposal-stream.md) | Receipts reach a client in bundles over one stream. |
 | [proved-reads](proved-reads.md) | One untrusted node proves a value at its head's time. |
+| [read-fault-coverage](read-fault-coverage.md) | Planted faults show that the tests of reads detect their bugs. |
 | [reads-at-one-height](reads-at-one-height.md) | Reads without a proof ask all nodes for the same height. |
 | [final-refusals](final-refusals.md) | Only a final block makes `deadline_passed` final. |
 | [verdicts](verdicts.md) | A verifier gives no verdict unless it has all inputs. |

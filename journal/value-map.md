@@ -139,6 +139,70 @@ Beside those runs, `zipf` took 7.1, 5.7 and 6.0 us, and `numbered` 8.4, 8.7 and 
 | `numbered`: 0.2, 5 and 20 million | 389, 610, 621 | 9.3, 6.6, 6.1 | 3,704; 4,546; 4,688 |
 | `random`: 1, 2, 3 and 4 million | 634, 687, 713, 730 | 7.3, 5.7, 6.3, 4.0 | 4,131; 4,263; 4,471; 4,411 |
 
+## Random keys beyond 20 million
+
+**Building the tree.** Random order takes half an hour per copy. `clustered` draws the same keys with one first byte per 75,000 writes, so its pages fit in memory: 19.2 million took 9.5 us each.
+Every figure below is of uniformly random writes on top of such a tree.
+
+### The map by itself
+
+An otherwise idle AMD EPYC virtual machine ran 13 benchmarks at once, each on its own core, with a heap of 320 MB. Six rounds, in us per write:
+
+| Keys | Rounds | Median |
+| --- | --- | --- |
+| `zipf` | 7.5, 10.5, 5.9, 5.7, 5.9, 5.8 | 5.9 |
+| `numbered`, to 1.5 million | 12.0, 10.0, 8.9, 10.3, 8.5, 8.5 | 9.4 |
+| `random`, to 1.5 million | 48, 47, 36, 41, 39, 42 | 42 |
+| `random`, 19.2 to 22.5 million | 124, 120, 112, 105, 117, 128 | 118 |
+
+So only `zipf` meets the budget, and one of its rounds did not. Each variant of the store ran beside the last row, for 500,000 writes per round:
+
+| Variant | Range | Median |
+| --- | --- | --- |
+| Unchanged, a second copy | 107 to 131 | 116 |
+| Unpartitioned indexes and filters, outside the cache | 97 to 119 | 106 |
+| 90% of the cache for indexes and filters | 101 to 131 | 112 |
+| Blocks of 16 KB | 106 to 134 | 112 |
+| Universal compaction | 97 to 127 | 115 |
+| Levels that grow by 4 | 106 to 132 | 120 |
+| A block cache of 64 MB | 110 to 144 | 122 |
+| Compaction at 16 files of level 0 | 120 to 142 | 126 |
+| Blob files | 126 to 154 | 130 |
+
+None was kept. We had expected compaction to dominate at this size, or misses of the cache, but the writer takes about 70% of the time with any of them. The first variant gains a tenth, and its memory grows with the keys.
+
+**Profile**, without RocksDB's threads. `get` is 49%, of which `pread` is 8, the filters 12, and the indexes 6. Node hashes are 6%, the collector 6%, and the flush 4%.
+For `numbered`, searching pages is 22%, hashing their nodes 12%, and the flush 7%.
+
+**Roofline.** At 19 slots per page, 20 million keys have 1.1 million leaf pages, 57,000 above them and 3,000 above those. Memory holds about 10,000.
+
+| Per random insert | Count | Least cost |
+| --- | --- | --- |
+| Pages read: the two lowest levels, and sometimes the third | About 2.2, by computation | 3 to 4 us, at one `pread` each |
+| Node hashes: 10 per page read, and 18 for the changed path | About 40, by computation | 5.6 us |
+| Rows written, measured | 2.45, with 2,770 bytes | 3 to 4 us, at one `pwrite` each |
+
+That is about 12 us with a store that costs nothing else, so no store brings this tree to 8 us. We are at ten times the roofline. The file of slots above remains the way to approach it.
+
+### On a whole node
+
+Three running nodes of four shared three cores with the client, and at times with builds. They grew to about 22.5 million keys with values of up to 8 bytes. MB are 10^6 bytes, and a cell lists the three nodes or the rounds of 2,000 reads.
+
+| Load | Heap options | Peak resident MB | p99 of a read, ms |
+| --- | --- | --- | --- |
+| `clustered`, to 19.4 million | 320 MB, marking from 80% | 690 on the first node | 2.6 to 8.5 |
+| Then `random`, 2,000 to 4,000 keys a second | The same | 840, 853, 793 | 12.8 |
+| `random` after a restart, side by side | The same; marking from 60%; that with 4 mixed collections | 797; 682; 660 | 11.5, 9.1, 7.2 |
+| `random`, about 3,700 keys a second | [400 MB, marking from 58%](collector.md), 4 mixed collections | 731 | 11.1, 8.0, 5.9 |
+| None, after a start | The same | 675, 672, 676 | |
+| `random` at 1,000 to 2,200 keys a second, and `bench` at 1,000/s | The same | 766, 788, 767 | 28.5, 19.3, 22.9, 17.7 |
+| The same at 1,500/s, with the reader at a nice value of -10 | The same | No higher | 9.3, 9.6 |
+
+The largest response had 4,969 bytes without its value. The cores were saturated in the last two rows, and a read's time includes its client's wait for them.
+
+Only 65 MB of the heap are live, but a random key's pages stay in memory for seconds, and are all promoted. With a threshold of 80% of 320 MB, marking started only after the heap had grown, and each
+growth raised the threshold, up to 479 MB. An earlier threshold removed that. A fixed `MALLOC_MMAP_THRESHOLD_` of 256 KB and an initial heap of 368 MB each left the peak unchanged: 734 and 742 MB, against 731.
+
 ## Tests
 
 PIT, run once on both packages, left 115 of 1,261 mutants. They showed that no test bounded the logs, pinned which versions a leaf drops, or inserted a least key after a transfer. `ReferenceRootTest`
@@ -147,7 +211,9 @@ verifier left 60 of 349, nearly all in limits and in the refusal of unneeded lea
 
 ## Open
 
-- `random` also promotes its pages to the old generation, which grew the process by 230 MB. A whole node reached 730 MiB at 4 million such keys, and may pass 768 MB before 20 million; that was not run.
+- With random keys and other load together, a node exceeded 768 MB by up to 20 MB. Writing a page at once if one key changed it would spare its promotion, but `zipf` needs write-back for the same pages.
+- Four atomic proposals of 1,000 random keys cost each node about 0.5 s. With two needed nodes and two clients on two cores, the leaders' blocks missed their timeouts and no block committed for 26 s. We suppose that
+  this cost was the cause, and did not reproduce it.
 - A transfer needs peers that hold a snapshot of one root for its whole duration, and starts again after an interruption. Skipping the subtrees that the receiver already has would fix both.
 
 ## The stored rows
