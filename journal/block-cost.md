@@ -66,6 +66,8 @@ The last two changes were not timed by themselves. The first one alone, on a bus
 
 So it helped the slow follower in two pairs of three. It did not help the overloaded network, whose 1.7 blocks a second make the fixed cost irrelevant.
 
+On 600 real nodes, `127ca6cb` had these changes among many others. Under `unanimous` it made 16.6 blocks a second, and the slowest node's 90th percentile of commits was 204 ms, so none fell behind. That was one run.
+
 ## Not built
 
 The figures are estimates from the profiles.
