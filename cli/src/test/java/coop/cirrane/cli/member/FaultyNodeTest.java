@@ -395,6 +395,20 @@ class FaultyNodeTest {
     }
   }
 
+  /** Entry 0 is a decision, and the faulty node's page goes on to an offense. */
+  @Test
+  void exportsNoEvidenceOfAnotherEntry() {
+    TestSupport.waitUntil(
+        "the ledger holds an offense",
+        () -> cluster.get(1, "/v1/entries?limit=1000").body().contains("\"evidence\":{"));
+    faultyNode.replacePages(_ -> cluster.get(1, "/v1/entries?limit=1000").body());
+    Path file = directory.resolve("evidence.json");
+
+    runCommand(joinUrls(), "evidence", "export", 0, "--output", file).assertExitCode(1);
+
+    assertFalse(Files.exists(file));
+  }
+
   @Test
   void submitsEvidenceThatWasExportedWithItsEntry() throws IOException {
     Path file =
