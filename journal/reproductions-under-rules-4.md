@@ -15,7 +15,7 @@ An adapted script differs from the original only as stated.
 | --- | --- | --- |
 | A damaged block hides a late ballot | Late ballots are records of the receipt | `RecordHistoryTest.neverOmitsTheLateBallotOfADamagedBlock` (new; it failed with a reader that skips the block). The script passes when it takes the signature from the receipt. |
 | Retired keys forge proofs under a trusted head | The forger builds the old receipt | `RetiredEpochProofTest` (new; it failed without the check of the trusted epoch) for counted and late ballots. Evidence and heads use the same code as before: `VerifyCommandTest.trustedHeadVouchesForNothingThatRestsOnEarlierKeys`, `ReceiptVerifierTest.trustedEpochRefusesEarlierHeadsAndOtherChains`. |
-| An export saves another entry's evidence; a ban hits a successor | Two choice vectors are no offense any more | Both scripts pass with two conflicting proposals as the offense. `OpenChangesTest.anOpenChangeDoesNotApplyToTheNextNodeWithItsId` has the second case. |
+| An export saves another entry's evidence; a ban hits a successor | Two choice vectors are no offense any more | Both scripts pass with two conflicting proposals as the offense. `FaultyNodeTest.exportsNoEvidenceOfAnotherEntry` has the first case, and `OpenChangesTest.anOpenChangeDoesNotApplyToTheNextNodeWithItsId` the second. |
 | A peer sends keys with one hash code | The peer protocol's version and the frame's layout | `ProposalTest.decodesKeysWithOneHashCodeWithinTheAllocationLimit`. The script passes with the new frame. |
 | An unreadable sector | The script's injector fails only `read`, so the retry with `O_DIRECT` succeeds | `SegmentReadErrorTest.aPeerRepairsAPermanentError`, below the rules, on a chain of version 3. With wrong bytes in the sector the script passes. |
 | A second late choice | The late ballot's form | `WebhookTest.operatorsLateVoteStandsAgainstAPromisedAnswer` |
@@ -31,6 +31,18 @@ Five scripts play a peer that signs ballot sets, which no longer exist, and were
 | A restart hides a conflicting ballot | `DurableSignatureTest.aBallotOnAPageThatWasRemovedBeforeARestartIsComparedWithTheChain` |
 | A replay drops a double ballot | `DurableSignatureTest.aNodeThatReplaysABacklogKeepsSignatures` |
 | A recorded conflict has no offense entry | `OffenseRulesTest.executionFindsAContradictionWhateverLiesBetween` |
+
+## Scripts whose set-up later changes broke
+
+A ballot that has awaited the operator is now held across a change of policy, and a leader keeps its term. Three scripts relied on the earlier behavior. They were identified by reading, and not run again.
+
+| Case | Its set-up | Test |
+| --- | --- | --- |
+| A restart drops late ballots | A new policy decides a manual ballot | `LateBallotTest.aSignedChoiceIsRecordedIfItsPageBecomesColdWhileTheNodeIsDown`; `WebhookTest.aDecidedProposalIsSentAgainAfterRestarts` |
+| A slow clock hides a rollback, and the node is accused of a second ballot | The same | `RestoredClockTest.aWrongClockMakesNoRestoredLeaderAnOffender` (new; it failed with an audit that marks no journal stale) |
+| The same, with conflicting ordering votes | The load moves the leader | That test too: the restored node led, and only a paused node holds its last block |
+
+These tests use the simulator or a fixture. Of the three scripts on a slow clock, only the one for the fork still runs real processes. The test of colliding keys bounds the decoder's allocation, and sends no frame.
 
 ## One regression
 
