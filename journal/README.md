@@ -85,6 +85,7 @@ They are in reading order.
 | [verdicts](verdicts.md) | A verifier gives no verdict unless it has all inputs. |
 | [client-failover](client-failover.md) | A client sends proposals again within a budget, so that it does not feed an overload. |
 | [standby-node](standby-node.md) | A second node reports each decision, which exposes a slow first one. |
+| [return-of-missing-weight](return-of-missing-weight.md) | A backlog of receipts stays with the node that prepared it, and the heap has space for the burst. |
 | [mirror](mirror.md) | A mirror verifies each block before it commits it, and reuses the node's read routes. |
 
 ### Policies and members

@@ -51,7 +51,7 @@ exceptions for leaders is gone.
 | No refinement thread, one worker | There is one core. Scanning the dirty cards takes 2.5 ms of a pause. |
 | Marking at a nice value of 5 | A cycle takes 170 to 200 ms of wall time, and the JVM gives its thread the highest priority. No option lowers that thread alone. |
 | No growth for pause time | By default G1 grows a heap far below its limit once pauses take a few percent of the time, which is why it seemed to need a small limit. With `GCTimeRatio=1` alone, one overloaded node of 600 still jumped from 413 to 725 MB, so the step is zero as well. |
-| Marking starts at 80%, and a cycle adds no free space | The two percentages must add up to less than 100. With 70% and 35%, each cycle raised the next threshold, and the heap grew from 260 to 388 MB in 25 s. With 10% free it ended 25 to 50 MB above its highest use. |
+| Marking starts at 80% ([now 58%](return-of-missing-weight.md)), and a cycle adds no free space | The two percentages must add up to less than 100. With 70% and 35%, each cycle raised the next threshold, and the heap grew from 260 to 388 MB in 25 s. With 10% free it ended 25 to 50 MB above its highest use. |
 | The default regions of 1 MB | With 4 MB, arrays of 2 MB held 90 MB of regions under `delayed`. An array of a power of two is the worst case, so the packed ballots' chunks are slightly smaller, and ID sets grow by half. |
 
 A second run compared settings of G1, every fourth node with the same. Cells are the collector's ms per second, then pauses as above.
