@@ -26,7 +26,7 @@ Two guesses were wrong. The generators were not behind: they used 1.0 to 1.6 of 
 | Commit | Change |
 | --- | --- |
 | `21a2fc2b` | Bundles have about 256 KiB, and are written once. A receipt is deferred after 8 s. Its proposal leaves only a node that is down, and its standby is asked after 3 s. The pong that releases the next part of a backlog waits for the verification. |
-| `6863cd14` | The heap starts at 400 MB with 112 young, marks from 58%, and ends a cycle in four collections. Spare tallies are limited to 11 MB: 4 of 30 had been in use. |
+| `28268e15` | The heap starts at 400 MB with 112 young, marks from 58%, and ends a cycle in four collections. Spare tallies are limited to 11 MB: 4 of 30 had been in use. |
 | `fa432d58` | Prepared receipts may take 144 MiB. A backlog whose two nodes lag is not hedged to a third. |
 
 The replay, over the 15 s after the return. Latency runs from the deciding block's timestamp, for the proposals that do not need the heaviest. Every row is one run on a machine that others loaded, so only
@@ -38,7 +38,7 @@ allocation and large differences count. The two rows with a profiler had it for 
 | Before | 1,931 | 197 | 110 | 991 |
 | `21a2fc2b` | 640 | 122 | 95 | 865 |
 | That, with 384 MB, 64 young, marking from 55%, and mixed collections only of regions under 65% | 1,919 | 122 | 77 | 915 |
-| `6863cd14` | 967 | 122 | 72 | 838 |
+| `28268e15` | 967 | 122 | 72 | 838 |
 | That, with a profiler | 2,032 | 126 | 80 | 960 |
 
 | 20 proposals/s, at `21a2fc2b` | p99, ms | Collector in the pause; after it, ms/s | Peak resident MiB |
