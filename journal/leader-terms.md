@@ -172,6 +172,9 @@ Each failed one of 20,000 seeds. Neither fix changes a signing or voting rule.
 
 The first costs one message per node if a new leader of an idle cluster is silent for 200 ms. The second can delay a leader by up to 200 ms after a skipped window. Neither was measured on real nodes.
 
+No new seed failed afterwards: 1,500 from 16000000 on `ec9628f6` with both fixes, 1,500 from 17000000 on `20dfdc6e`, and 1,500 from 18000000 with [the next fix](restored-votes-look-late.md) too.
+At one failure in 20,000, that shows no gain, only the absence of a frequent new failure.
+
 A faulty node can still release the finalization after that wait, so both `knownIssue` tests of the void window stay. The other options were rejected by reasoning:
 
 | Option | Why not |
