@@ -147,17 +147,14 @@ public final class WithdrawCommand implements Callable<Integer> {
   private static Optional<VerifiedReceipt> findOutcome(
       ClientSession session, Digest proposalId, ApiException refusal) {
     ErrorCode code = refusal.getError().code();
-    // The client reports NOT_OPEN as UNAVAILABLE if another node may have accepted a copy.
-    if (code != ErrorCode.NOT_OPEN && code != ErrorCode.UNAVAILABLE) {
-      throw refusal;
-    }
+    // A receipt refutes any code, since faulty nodes can forward a withdrawal and then refuse it.
     try {
       return Optional.of(session.call((client, timeout) -> client.getReceipt(proposalId, timeout)));
     } catch (ApiException e) {
       if (code == ErrorCode.NOT_OPEN && e.getError().code() == ErrorCode.NOT_FOUND) {
         return Optional.empty();
       }
-      throw code == ErrorCode.UNAVAILABLE ? refusal : e;
+      throw code == ErrorCode.NOT_OPEN ? e : refusal;
     }
   }
 
