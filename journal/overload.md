@@ -56,7 +56,22 @@ The later build is `7aeba6f1` with only these changes. The emulated members have
 
 With its whole core, one run each, the leader sustained 6,000 a second, of which 0.3% were refused, and decided 6,995 of 9,000.
 
-In `OverloadRecoveryTest`, 16 simulated nodes keep their leader through 8 s at three times their load, and refuse nothing from 5 s after it. So does a cold leader that takes over in the middle.
+In `OverloadRecoveryTest`, 16 simulated nodes keep their leader through 8 s at three times their load, and refuse nothing from 5 s after it. A cold leader that took over in the middle did too, but loses its term
+under the later leader schedule (`knownIssueALeaderThatTakesOverInAnOverloadLosesItsTerm`).
+
+## On 600 nodes
+
+One run of `127ca6cb`, which has other changes too. **It still did not recover in 20 s.** The overload had 3,646 decisions a second. After it the p99 was 2.3 s, against 15 s, with 308 refusals and no unexpected expiry.
+Blocks came at 5 a second and held 2,600 records a second, against 1,200 to 1,600. No node objected over a record, and no leader left for its pace. The leader still changed seven times:
+
+| Cause | Evidence | Candidate, not adopted |
+| --- | --- | --- |
+| Proposals waited over 5 s | 12 to 101 nodes objected to each of five terms, 5 to 7 s after it began. We did not find which limit admitted those queues. A change of leader took up to 1.8 s, which counts as a stall and extends them. | A quarter of a member's backlog in flight, in place of 32. It passed the queue's tests, and nothing showed a gain. |
+| No commit renewed a term | 297 nodes reached the time limit after blocks had come 400 to 600 ms apart. In the simulator such gaps cause escalations, and a node that holds an escalated input renews no term. | An escalated proposal passes its sender's queue. The next block then took it, but further escalations followed and the term still ended. |
+| Absent successors | Four changes each cost a timeout, with 440 to 640 nullify votes for a silent leader | None |
+
+The batches also overshoot. They grew to 1,700 while blocks were 120 ms apart, and the late ballots of those batches then stretched the spacing to 400 ms. A bound on the growth per second is untried.
+So is a renewal that ignores an input which was escalated after the committed block was built. That needs a review of the bound on a censoring leader.
 
 ## What failed
 
