@@ -29,7 +29,7 @@ Four one-core nodes at 3,000/s, with ten one-core mirrors on the first node. The
 
 | Design | p99 without mirrors, ms | With ten | Age of a mirror's head: p50; max |
 | --- | --- | --- | --- |
-| A request waits at the source, and is answered at each commit (kept) | 103.5; 80.8; 82.9 | 93.8; 95.0; 94.9 | 69 to 76; 285 |
+| A request waits at the source, and is answered at each commit | 103.5; 80.8; 82.9 | 93.8; 95.0; 94.9 | 69 to 76; 285 |
 | Requests 300 ms apart under load (`6e906160`, on another machine) | 93.5; 96.0; 109.4 | 106.5; 125.3; 115.0 | 328 to 356; 1,001 |
 
 The target of a tenth is missed: the two warm pairs rose by 18% and 14%. The guess was that ten answers at each commit compete with the receipts, so that fewer, unsynchronized requests
@@ -43,9 +43,9 @@ loads the machine as much and the source a tenth as much. The first two rows alt
 
 | Design | p99 before; with ten; after, ms | Rise over the mean of before and after | Control, ms | The source's CPU with ten; after |
 | --- | --- | --- | --- | --- |
-| An encoding per request (kept) | 95.6, 97.9, 96.1; 97.5, 89.2, 85.5; 93.1, 96.9, 82.1 | 2%; -3%; 11% | 101.9; 105.8; 92.8 | 72 to 81%; 52 to 59% |
+| An encoding per request | 95.6, 97.9, 96.1; 97.5, 89.2, 85.5; 93.1, 96.9, 82.1 | 2%; -3%; 11% | 101.9; 105.8; 92.8 | 72 to 81%; 52 to 59% |
 | One shared encoding | 90.1, 109.8, 80.4; 103.1, 110.6, 79.1; 88.7, 112.0, 93.3 | 29%; 21%; 23% | 103.3; 86.6; 97.0 | 79 to 83%; 53 to 58% |
-| The kept design, with the mirrors' data in memory, on another machine | 117.5, 128.8, 122.7; 122.7, 172.2, 97.2; 100.0, 161.0, 108.3; 97.4, 103.9, 93.4 | 7%; 57%; 55%; 9% | Not run | 76 to 92%; 52 to 74% |
+| An encoding per request, with the mirrors' data in memory, on another machine | 117.5, 128.8, 122.7; 122.7, 172.2, 97.2; 100.0, 161.0, 108.3; 97.4, 103.9, 93.4 | 7%; 57%; 55%; 9% | Not run | 76 to 92%; 52 to 74% |
 
 Sharing saved no visible CPU time and was worse in every run. The likely cause, not tested, is that the query threads' low priority lets receipts go first. A third guess was the mirrors' writes
 to the nodes' disk; without them the rise remained, though the first three of those four figures come from runs with 10 s of CPU steal. The control raised the p99 by 4 to 28% over the run before it, so
@@ -65,4 +65,43 @@ To remove the neighbors, a script made the requests of ten mirrors from one core
 | Its query threads, which encode | About 2 at most | Below 3 |
 
 So the source's own work raises the p99 by 17 to 26% on a core that is already 80% busy, and the target is missed. That work is HTTP handling and socket writes more than encoding, which explains why
-sharing gained nothing. Untried: one stream of blocks per mirror, on an event loop of low priority.
+sharing gained nothing.
+
+## Batched requests for shared blocks
+
+Each of the two failed designs removed one cost and left the other. Spaced requests ask for blocks that have left the 200 ms of the cache, so each mirror's answer read, hashed and copied them again:
+by the code, about six allocated bytes per byte sent, which is more than the node's own work allocates. A shared encoding still left 270 requests a second. Now both are removed, and were not timed singly:
+
+- `RequestPacer` waits 1 ms per 500 bytes of the last answer, up to 400 ms. A ledger below 500 KB/s is followed block by block, and a reader that waits for a shown head ends the interval.
+- The source reads a new block once into a cache of 1 MiB, and each answer is a list of buffers over the same bodies.
+
+A stream on an event loop of low priority was not built: it needs a new wire format and a second event loop, to remove the remaining 25 requests a second.
+
+`ROUND_COUNT=1 MIRROR_DISK=/dev/shm bin/measure-mirror follow`, in the order of the rows. The host was contended in all but the last run.
+
+| Build | CPU steal, s | p99 before; with ten; after, ms | p50, ms | The source's core, % | Age of the head: p50; max, ms |
+| --- | --- | --- | --- | --- | --- |
+| Old | 49 | 92; 217; 170 | 67; 99; 90 | 59; 88; 77 | 109; 330 |
+| New | 60 | 159; 164; 149 | 95; 93; 86 | 98; 80; 70 | 416; 784 |
+| Old | 68 | 309; 225; 128 | 72; 122; 80 | 75; 94; 71 | 115; 545 |
+| New | 26 | 121; 455; 118 | 78; 71; 77 | 79; 71; 74 | 300; 618 |
+| Old | 40 | 145; 168; 128 | 90; 97; 83 | 98; 92; 71 | 104; 457 |
+| New | 3 | 81.9; 84.3; 82.5 | 63; 63; 62 | 51; 53; 54 | 326; 683 |
+
+The p99 rose by 7% and 3% in two runs. In the third, one stall of about 0.5 s set it, while the p50 and the p90 fell. Its cause is unknown; a run without mirrors had one of 0.4 s.
+The mirrors no longer show in the source's CPU time or the median. The price is a head that is 0.2 to 0.3 s older at the peak.
+
+## Comb tables and a larger cache
+
+The mirror verified proposals with the library, at about 45 us each. It now uses the node's [comb tables](comb-verifier.md), and has an index cache of 128 MiB in place of 16.
+
+| Copying on eight cores, entries/s | 2 million | 20 million | The executing thread, us per entry |
+| --- | --- | --- | --- |
+| Comb tables; a busy machine, shared with the source | 33,229; 35,361, both beside the ledger's generator | 48,235 | 18.9 |
+| And the cache, with a compressed index | | 48,301 | 19.0 |
+| And cheaper counting in the ledger, at a load average of 30 to 68 | 38,562, under a profiler | 45,983 | 20.2 |
+| The same on a quiet machine, with the source on other cores | 66,050; 69,220 | 68,407 | |
+
+So the target holds on a quiet machine, in one run at 20 million, and is missed by 3 to 8% on a busy one. The old build was not run again. The cache gained nothing for the copy; it is there for [pages](query-indexes.md#parallel-reads).
+On the busy machine an entry took 84 to 92 us in all, of which 22 to 24 were signatures (three quarters BLS) and 23 to 25 the query indexes. Those were complete 84 to 144 s after the copy.
+The executing thread is still the limit: 28% of it is the map of values, and 11% the merge into the write buffer. Untried: deriving and merging the index's rows on another thread, for about 13%.

@@ -58,4 +58,21 @@ The member's pages, which came first, gained nothing, for an unknown reason. The
 | After a restart, three rounds of new pages, with 400 to 690 MB of disk reads each | 80 to 111 | 458; 129; 137 |
 | Each round again, from the page cache | 67 to 81 | 122; 91; 98 |
 
-So the target is missed for scattered matches in a new process or from the disk: a page reads up to 200 blocks in turn. Reading them in parallel, or an index of each entry's offset, is untried.
+So the target was missed for scattered matches in a new process or from the disk: a page read up to 200 blocks in turn.
+
+## Parallel reads
+
+A mirror loads up to 32 scattered candidates ahead of its page, and proves them, on 4 to 16 threads. A node still reads in turn, so that readers keep their bound on its CPU.
+The figures are from 20 million entries and eight cores of a busy machine: ten pages of each of eight filters per round, from the first answer after a start. Each row adds to the one before, and has one start per column unless it lists more.
+
+| Change | A rare key's first ten pages: median; worst, ms | The worst page of later rounds | The first ten with an empty page cache |
+| --- | --- | --- | --- |
+| Parallel reads | 151; 286 | 82 | 164; 307 |
+| An index cache of 128 MiB, since RocksDB took half of the reads' CPU time; and up to 2 s of discarded pages before the mirror listens. Not timed singly. | 44; 94. In two starts with a partly empty page cache, 104; 126 and 47; 105. | 69 to 122 | 109; 150 |
+| `key=` uses the index of keys, in place of 95 KB of tags per match; a compressed index | 43; 101, and 43; 93 | 68; 67 | 134; 153 |
+
+One page of a rare member took 180 ms in the second row, for an unknown reason. In the last row, 479 of 480 pages from the page cache met the target of 100 ms, and all 240 did at 2 million.
+The last change lowered a rare key's warm median from 33 to 51 ms to 29 to 36, and gained nothing from the disk. There the target is still missed: a page reads 28 MB, because a record's checksum covers its whole block.
+Reading parts of a record, checked against the Merkle nodes and the proposal's ID, is untried. The warm-up needs a million entries at the start, so it does not cover the first pages after a first copy, which were not timed again.
+
+Beside these pages, a year's report took 2.3 to 2.9 s in nine runs at 20 million. At 2 million, five took 2.2 to 2.7 s, and the first took 8.6 s, for an unknown reason.
