@@ -279,6 +279,19 @@ class FaultyNodeTest {
   }
 
   @Test
+  void aReceiptRefutesTwoFalseRefusalsOfAWithdrawal() throws IOException {
+    faultyNode.setFault(Fault.REFUSE);
+    try (FaultyNode honestProxy = new FaultyNode(cluster)) {
+      // The wait for the outcome must not end before the refusals.
+      honestProxy.limitRate(target -> target.contains("wait_ms"));
+      String urls =
+          "%s,%s/,%s".formatted(faultyNode.getUrl(), faultyNode.getUrl(), honestProxy.getUrl());
+      JsonNode result = runAsMemberAt(urls, "withdraw", decided.id()).assertExitCode(1);
+      assertEquals("passed", result.path("outcome").asText());
+    }
+  }
+
+  @Test
   void withdrawReportsAnOutcomeWhileTheOnlyOtherNodeIsSilent() {
     faultyNode.setFault(Fault.STALL);
     JsonNode result =
