@@ -45,3 +45,8 @@ A node is now still awaited if the client's epoch advanced during its attempt. T
 
 **Tests.** In `FaultyValueReadsTest`, `asksAgainFromTheVerifiedEpochIfTheHeadExpiresWithItsTransitions` failed with the fixed request, and
 `aReplayDoesNotWinWhileAnExpiredAnswerIsRequestedAgain` printed the replaced value without the wait. Both delay the answer in a proxy, in place of a long chain.
+
+**On the long chain,** with `--max-age 6s --timeout 45s` and both versions side by side, `head` and `value` now succeeded after 24 and 44 s. Before, each exited with 3.
+
+**Still open.** The client verifies an abridged chain twice, which took 19 s here. `value` of a governance key took about twice as long, we suppose because it fetches the chain again.
+With five commands and four nodes on three cores it exceeded a timeout of 45 s. With two test suites on those cores too, so did `head` and `tally`.

@@ -28,7 +28,11 @@ Every explorer page and the three examples that read from a node were covered. T
 | --- | --- |
 | `status` | It printed one node's word without a mark. It now has `proved: false` and `reported_by`. |
 | `recover` | The same, and a node that claimed another's ID replaced that node's state. Both are now listed. |
-| Two colluding nodes before `audit`, `propose`, `submit`, `withdraw`, `evidence submit` and `mirror` | New cases; they passed |
+| Two colluding nodes before `audit`, `propose`, `submit`, `withdraw`, `evidence submit` and `mirror` | New cases. One failed in its second run: see below. |
 | A mirror's stored counts, inclusion proofs, `proveAgainstHead` and late ballots | New cases; they passed |
 
-`getDiagnostics` has no such test. It returns a node's report on its own process, and only `devnet` and `bench` call it.
+**A false refusal of a withdrawal.** Two faulty nodes forwarded it and refused it with one code. The honest node had already executed it, and answered `not_open`. The command printed the
+refusal that two nodes shared, although the proposal was withdrawn. It now asks for the receipt after any refusal. `FaultyNodeTest.aReceiptRefutesTwoFalseRefusalsOfAWithdrawal` failed without that.
+If no receipt exists yet, two equal refusals of a submission still win over an honest node's different one.
+
+Method counts of one run of these tests, from JFR, show four public client calls that they never make: `getDiagnostics`, `getHeadOfAnyBranch`, `requestRecentHead`, and `getStatus`, which wraps a tested call.
