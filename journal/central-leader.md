@@ -26,7 +26,7 @@ The fastest answer of a zone stands for that zone. A node that would decline to 
 | **It ends its term when the cluster is idle, or after a minute of work** | Chosen. The first costs nothing, and the second delays under 1% of the proposals. |
 
 A leader is remote if nodes with 15% of the weight claim a distance that is at least 12 ms smaller. Faulty nodes with that weight can so end each honest term after a minute of work, or after 3 s of idleness, until one of them leads.
-One objection already ends a term after 1.5 s of work. The draw and the voting rules are unchanged.
+An independent review showed that they could keep an idle cluster writing for ever, so handovers now stop a minute after the last input. One objection already ends a term after 1.5 s of work. The draw and the voting rules are unchanged.
 
 Ledgers with fewer than 24 heavy nodes do not use the rule. A zone has few answers there, so a busy node would pass for a distant one.
 

@@ -214,3 +214,7 @@ One run of `127ca6cb`, and then its first three steps on the same machines with 
 
 The followers sustained 16.5 blocks a second, for 0.08 to 0.11 more of the median core. [The lead did not settle before the load](central-leader.md#on-600-nodes). The overload had 3,646 decisions a second. The next 20 s had
 308 refusals, no unexpected expiry and a p99 of 2.3 s, so the ledger no longer collapsed, but it had not recovered.
+
+## All steps on 600 nodes
+
+The question: what are the figures of the final code, also in the steps that have never run under rules version 4 at this size: blocs, a slow link, a partition and the higher rates?

@@ -3,8 +3,14 @@ package coop.cirrane.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
+import coop.cirrane.consensus.Replica;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.simulation.cluster.Behavior;
+import coop.cirrane.simulation.cluster.ClusterOptions;
+import coop.cirrane.simulation.cluster.NodeProcess;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -89,6 +95,55 @@ class CentralLeaderTest extends ClusterTest {
     advanceSeconds(40);
 
     assertEquals(view, cluster.getNewestStatus().view());
+  }
+
+  @Test
+  void faultyNodesThatYieldMakeNoIdleClusterKeepWriting() {
+    assertEquals(0, countIdleWrites(SCRIPTED));
+  }
+
+  /** Every honest leader takes itself for remote. */
+  @Test
+  void falseDistancesMakeNoIdleClusterKeepWriting() {
+    assertEquals(0, countIdleWrites(new ZeroDistanceClaimer()));
+  }
+
+  /** Claims a distance of 0 ms in each answer to a clock probe. */
+  private static final class ZeroDistanceClaimer implements Behavior {
+    @Override
+    public void send(NodeProcess process, List<String> peerIds, Message message) {
+      process.transmit(
+          peerIds,
+          message instanceof Message.ClockReply reply
+              ? new Message.ClockReply(
+                  reply.epoch(), reply.nonce(), reply.wallTimeMs(), reply.busyPercent(), 0)
+              : message);
+    }
+  }
+
+  /**
+   * Gives {@code behavior} to nodes with 20% of the weight, which yield whenever they lead. Returns
+   * the honest nodes' disk writes in the third idle minute.
+   */
+  private long countIdleWrites(Behavior behavior) {
+    ClusterOptions options = createOptions(1, NODE_COUNT);
+    for (int index = 0; index < NODE_COUNT / 5; index++) {
+      options.setBehavior(index, behavior);
+    }
+    start(options);
+    yieldFaultyTermsFor(120);
+    long writeCount = cluster.countDiskWrites();
+    yieldFaultyTermsFor(60);
+    return cluster.countDiskWrites() - writeCount;
+  }
+
+  private void yieldFaultyTermsFor(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      if (!cluster.getLeader().isHonest()) {
+        cluster.getLeader().execute(Replica::yieldLeadership);
+      }
+      advanceSeconds(1);
+    }
   }
 
   private void submitProposalsFor(Duration duration) {

@@ -20,6 +20,9 @@ public final class Heartbeats {
   /** In this time a new leader has compared its position with that of its peers. */
   private static final long MIN_REMOTE_TERM_MS = 3 * Tuning.CLOCK_PROBE_ROUND_MS;
 
+  /** False distances must not keep an idle cluster signing nullify votes. */
+  private static final long MAX_HANDOVER_IDLE_MS = 60_000;
+
   private static final String REMOTE_REASON = "other nodes are nearer to the voters";
 
   private final EpochContext context;
@@ -96,10 +99,10 @@ public final class Heartbeats {
     if (!availability.isRemote() || context.getNowMs() - ownTermStartMs < MIN_REMOTE_TERM_MS) {
       return;
     }
-    if (pacemaker.isIdle()) {
+    if (pacemaker.isIdle() && pacemaker.getInputIdleMs() < MAX_HANDOVER_IDLE_MS) {
       endTerm(REMOTE_REASON);
       voter.nullify(certificates.getCurrentView(), Pacemaker.HANDOVER_REASON);
-    } else if (pacemaker.getTermWorkMs() >= REMOTE_TERM_WORK_MS) {
+    } else if (!pacemaker.isIdle() && pacemaker.getTermWorkMs() >= REMOTE_TERM_WORK_MS) {
       endTerm(REMOTE_REASON);
     }
   }
