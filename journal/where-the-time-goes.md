@@ -218,3 +218,5 @@ The followers sustained 16.5 blocks a second, for 0.08 to 0.11 more of the media
 ## All steps on 600 nodes
 
 The question: what are the figures of the final code, also in the steps that have never run under rules version 4 at this size: blocs, a slow link, a partition and the higher rates?
+
+One run of `6b4bab34`. Its `delayed` step followed the partition, and refused 3% of the proposals. That leaves a question for a second, short run: was that the partition's aftermath, or did the last commits break delayed votes?
