@@ -44,12 +44,12 @@ class CentralLeaderTest extends ClusterTest {
   }
 
   @Test
-  void aRemoteLeaderWithWorkHandsOverAfterAMinute() {
+  void aRemoteLeaderKeepsItsTermUntilTheClusterIsIdle() {
     SimulatedNode remoteLeader = startWithRemoteLeader(1, NODE_COUNT);
 
-    submitProposalsFor(Duration.ofSeconds(55));
+    submitProposalsFor(Duration.ofSeconds(70));
     assertEquals(remoteLeader, cluster.getLeader());
-    submitProposalsFor(Duration.ofSeconds(10));
+    advanceSeconds(2);
 
     assertNotEquals(remoteLeader, cluster.getLeader());
   }

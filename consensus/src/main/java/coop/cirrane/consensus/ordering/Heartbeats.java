@@ -14,9 +14,6 @@ import java.util.Optional;
 public final class Heartbeats {
   private static final int PEERS_PER_STEP = 64;
 
-  /** Keeps the proposals that wait for the handovers of remote leaders well below 1%. */
-  private static final long REMOTE_TERM_WORK_MS = 60_000;
-
   /** In this time a new leader has compared its position with that of its peers. */
   private static final long MIN_REMOTE_TERM_MS = 3 * Tuning.CLOCK_PROBE_ROUND_MS;
 
@@ -90,20 +87,18 @@ public final class Heartbeats {
     }
   }
 
-  /** A handover delays nothing while the cluster is idle. */
+  /** Under load, a successor's cold code costs more than its position gains. */
   private void endTermIfRemote() {
     if (ownTermWindow != pacemaker.getTermWindow()) {
       ownTermWindow = pacemaker.getTermWindow();
       ownTermStartMs = context.getNowMs();
     }
-    if (!availability.isRemote() || context.getNowMs() - ownTermStartMs < MIN_REMOTE_TERM_MS) {
-      return;
-    }
-    if (pacemaker.isIdle() && pacemaker.getInputIdleMs() < MAX_HANDOVER_IDLE_MS) {
+    if (availability.isRemote()
+        && context.getNowMs() - ownTermStartMs >= MIN_REMOTE_TERM_MS
+        && pacemaker.isIdle()
+        && pacemaker.getInputIdleMs() < MAX_HANDOVER_IDLE_MS) {
       endTerm(REMOTE_REASON);
       voter.nullify(certificates.getCurrentView(), Pacemaker.HANDOVER_REASON);
-    } else if (!pacemaker.isIdle() && pacemaker.getTermWorkMs() >= REMOTE_TERM_WORK_MS) {
-      endTerm(REMOTE_REASON);
     }
   }
 
