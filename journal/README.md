@@ -19,7 +19,7 @@ They are in reading order.
 | [body-segments](body-segments.md) | A leader sends a body in segments while it builds it. |
 | [window-clock](window-clock.md) | A leader gets a fixed work time, and nobody judges why it is slow. `leader-terms` lets commits renew that time. |
 | [leader-terms](leader-terms.md) | A leader keeps its term until it fails or a node objects. |
-| [central-leader](central-leader.md) | A leader that is far from the voters hands over when that costs little. |
+| [central-leader](central-leader.md) | A leader that is far from the voters hands over while the cluster is idle. |
 | [leader-handoff](leader-handoff.md) | A leader hands over with its last block, and the successor streams its first one meanwhile. |
 | [stalled-leaders](stalled-leaders.md) | A leader owes a heartbeat when a view is late, so a stall shows before the timeout. |
 | [slow-nodes](slow-nodes.md) | A slow node declines its own windows. |

@@ -220,3 +220,22 @@ The followers sustained 16.5 blocks a second, for 0.08 to 0.11 more of the media
 The question: what are the figures of the final code, also in the steps that have never run under rules version 4 at this size: blocs, a slow link, a partition and the higher rates?
 
 One run of `6b4bab34`. Its `delayed` step followed the partition, and refused 3% of the proposals. That leaves a question for a second, short run: was that the partition's aftermath, or did the last commits break delayed votes?
+
+[Performance](../docs/reference/performance.md) has the figures of both. The short run, on another cluster, refused nothing in `delayed`, so it was the aftermath. **But it was worse than the run of `127ca6cb`**: 881 against 625 ms, and 9,829 against 1,862 in the pause.
+Its two leaders under `delayed` were remote and 3 to 9% idle, against a central one that was 12% idle. A third, cold leader took over 3 s before the paused nodes returned, and was 1% idle. One run of each cannot separate that from the machines or from the later commits.
+
+The lead reached the middle region before the load in both runs. In the long one, that leader had many clients, and declined 0.5 s into the load. Those two seconds set the p99 of `cold`; the others had 408 to 489 ms.
+
+| Seconds from the end of the partition | What ran | Blocks/s | Leaders | Idle ms/s of the median core |
+| --- | --- | --- | --- | --- |
+| The 58 before it | Unanimous votes; the others' median stayed near 340 ms | 13.3 | 1 | 591 |
+| 0 to 19 | The west replayed, and lagged by up to 16 s | 5.1 | 5 | 409 |
+| 19 to 39 | The waiting proposals were decided, and clients sent those that they had held | 4.2 | 5 | 310 |
+| 39 to 67 | The 100,000 proposals of the manual backlog | 4.2 | 5 | 424 |
+| 67 to 119 | `delayed` | 3.5 to 4.8 | 13 | 272 to 376 |
+| 119 to 172 | `delayed`, draining at 300 to 600 a second above the peak | 7.3 to 8.7 | 1 | 145 to 215 |
+
+So the loop of short terms is still there, with terms of 5 s in place of 2. The followers were idle for over a quarter of the time while it lasted, and the backlog drained only once a leader stayed. In those two minutes the nodes logged 3,678 objections over a record, from all three regions, and 823 over a
+proposal. We did not find which records waited. Of the step's 300,079 proposals, 47,044 got no receipt; the report does not say how many of those came from the west. No test reproduces this.
+
+The next thing to try is a rule under which objections end no term while the chain drains at its usual rate. It weakens the bound on a censoring leader unless each input's age is bounded some other way, so it needs a model first.
