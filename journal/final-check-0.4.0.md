@@ -233,3 +233,38 @@ No proposal failed in either. Bold figures miss their limit.
 | The heaviest then restarts | 244; 257 | Ready after **27.5; 14.5 s** |
 
 Under rules version 3, one such run had 616 ms in the pause and a restart of 19.2 s. [Restarts without an earlier pause](restart-time.md) took 10 s before `6863cd14` changed the compiler's options. Neither difference was traced.
+
+## After the changes to overloads, readiness and the central leader
+
+Another model that wrote none of the code ran these. The code was frozen at `6b4bab34`, and again at `2f9294ee`, which only deletes a remote leader's handover under load.
+The 48 nodes raised the load average to about 120 by themselves, with at most a few small tests beside them. The other scenarios and the reproductions ran at 30 to 99, often above the intended 45.
+
+| Check | Commit | Result |
+| --- | --- | --- |
+| `every_ballot`, 48 nodes, with the command above | `6b4bab34` | Passed: 44,139 submissions, 16 epochs, 1,937,162 recorded ballots, and none missing without a reason. 191 manual votes were lost with a disk. The longest gap between commits was 21.0 s. |
+| The same | `2f9294ee` | Passed: 44,415 submissions, 15 epochs, 1,956,168 recorded ballots. 181 manual votes were lost with a disk. The longest gap was 11.0 s. |
+| `kill_all`, `leader_kill`, `key_rotation`, `join`, `double_signer`, `blocked_receiver`, `smoke` | `2f9294ee` | Passed. The slowest unanimous proposal of `blocked_receiver` took 5.5 s. |
+| The other 14 scenarios | `6b4bab34` | Passed |
+| 20,000 seeds from 16000000 | `6b4bab34` | Passed. Their clusters have 4 to 10 nodes, so none reaches the rules for a remote leader or an early block. |
+| The fuzzers at three times their length, and the vectors | `6b4bab34` | Passed. The Wycheproof file was not available. |
+| The 81 reproductions | `2f9294ee` | 66 passed. The same 12 fail in their set-up, and **three more** (15). |
+| `bin/upgrade-test --rounds 2 --seed 4` from `12e01976` | `2f9294ee` | Passed. The other 22 orders and `--pruned` were not run. |
+| A fresh clone: `bin/cirrane demo` and `bin/package`; the archive elsewhere, with 8 nodes at 3,000/s under delayed votes for 40 s | `bc0e0a0a`, with the code of `2f9294ee` | Passed: 120,096 of 120,096 receipts verified, and no wrong outcome. `bin/test` was not run in that clone. |
+| The list of promises | Shortly before `6b4bab34` | Every test that it names exists. **One statement was refuted** (16). |
+
+15. All three exit with 2, in their set-up. `restart_drops_late_ballots` and `unconfirmed_refusal` expect a new policy to decide a held ballot, and the latter failed in the same way in one run with `--control`.
+    Its first two cases passed, and in the third the command exited with 3, which is right for an open proposal. In `slow_clock_hides_rollback`, a node did not catch up during the set-up; that was not traced.
+    `slow_clock_conflicting_votes` passed, although it is [listed as broken](reproductions-under-rules-4.md#scripts-whose-set-up-later-changes-broke).
+16. An idle cluster was to write nothing. Six of 30 simulated nodes claimed a distance of 0 and yielded their terms, and the honest ones then wrote 1,452 times in the third idle minute.
+    Handovers now stop a minute after the last input, and the promise names them. `CentralLeaderTest.falseDistancesMakeNoIdleClusterKeepWriting` has the case.
+
+The changes to tests since `7aeba6f1` were reviewed by reading, apart from the benchmarks:
+
+| Change | Verdict |
+| --- | --- |
+| The check of expiries | Weaker in one case, on purpose: it excuses up to 7 s of a receiving node's recorded fault, if the proposal opened within the margin. That is the [documented limit](blocked-receiver.md). The check of each ballot is unchanged. |
+| The manifest's fuzz test | Stricter: it covers three versions, compares every later byte, and requires the refusal of all other versions |
+| `OverloadRecoveryTest` | Stricter without a handover. With one, it is an expected failure. |
+| The expected failure of seed 14012903 | Now a passing seed, which proves little, since any change moves its schedule. A scripted case in `LeaderChangeTest` covers the cause. |
+| `SubmissionQueueTest`'s limits; `CentralLeaderTest`'s case under load | As exact as before, for the changed behavior |
+| The other adapted tests | As strict as before, or with more cases |
