@@ -268,3 +268,12 @@ The changes to tests since `7aeba6f1` were reviewed by reading, apart from the b
 | The expected failure of seed 14012903 | Now a passing seed, which proves little, since any change moves its schedule. A scripted case in `LeaderChangeTest` covers the cause. |
 | `SubmissionQueueTest`'s limits; `CentralLeaderTest`'s case under load | As exact as before, for the changed behavior |
 | The other adapted tests | As strict as before, or with more cases |
+
+22 one-core nodes then ran the code of `2f9294ee` at 3,000 delayed proposals a second, alone on a faster machine than in the earlier runs. No proposal failed. A first attempt was void, because its build was deleted while it ran.
+
+| Step | p99, ms | Other |
+| --- | --- | --- |
+| No fault | 157 | |
+| Weight changes | 185 | |
+| The three heaviest pause for 30 s | **894** | The waiting proposals needed **9.1 s** after it |
+| The heaviest then restarts | 381 | Ready after **12.5 s** |

@@ -42,6 +42,8 @@ A ballot that has awaited the operator is now held across a change of policy, an
 | A slow clock hides a rollback, and the node is accused of a second ballot | The same | `RestoredClockTest.aWrongClockMakesNoRestoredLeaderAnOffender` (new; it failed with an audit that marks no journal stale) |
 | The same, with conflicting ordering votes | The load moves the leader | That test too: the restored node led, and only a paused node holds its last block |
 
+[A later run](final-check-0.4.0.md#after-the-changes-to-overloads-readiness-and-the-central-leader) corrects this list: the third script passed, and the one for an unconfirmed refusal has the first one's set-up in its last case.
+
 These tests use the simulator or a fixture. Of the three scripts on a slow clock, only the one for the fork still runs real processes. The test of colliding keys bounds the decoder's allocation, and sends no frame.
 
 ## One regression
