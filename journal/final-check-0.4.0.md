@@ -277,3 +277,15 @@ The changes to tests since `7aeba6f1` were reviewed by reading, apart from the b
 | Weight changes | 185 | |
 | The three heaviest pause for 30 s | **894** | The waiting proposals needed **9.1 s** after it |
 | The heaviest then restarts | 381 | Ready after **12.5 s** |
+
+### Three missing ballots
+
+The author of `2f9294ee` then began to repeat the remaining checks on that code, beside the full CI run, at a load average near 100. The fuzzers at three times their length, the vectors and `random` passed.
+**`fast_sync` failed** with three violations of `no_lost_ballots`, and no other. It had passed on `6b4bab34`, and was not run again. The other 12 scenarios and a sweep of new seeds were stopped or not started, to let the CI finish.
+
+- The node had been wiped, had installed a checkpoint, and had been killed and started again. It rejoined 4 s before the three proposals opened, and had restored its history 19 s after that.
+- They opened in two blocks, 114 ms apart, with 10 s to their deadlines. Each passed without that node. Its ballots on the other seven proposals of those blocks are recorded, and it counted as prompt throughout.
+- Its log has no line for that second. In the 15 s after its return it missed no other ballot, except on proposals that opened under 0.3 s before their deadline.
+
+Only single positions of a page lack a choice, which suggests the policy and not a lost record. An evaluation that was put off, for its time limit or for history that the node lacked, may not have been repeated before the deadline.
+That is a guess: nothing was traced. The only product change since the passing run cannot affect a ledger of seven nodes.
