@@ -287,5 +287,5 @@ The author of `2f9294ee` then began to repeat the remaining checks on that code,
 - They opened in two blocks, 114 ms apart, with 10 s to their deadlines. Each passed without that node. Its ballots on the other seven proposals of those blocks are recorded, and it counted as prompt throughout.
 - Its log has no line for that second. In the 15 s after its return it missed no other ballot, except on proposals that opened under 0.3 s before their deadline.
 
-Only single positions of a page lack a choice, which suggests the policy and not a lost record. An evaluation that was put off, for its time limit or for history that the node lacked, may not have been repeated before the deadline.
-That is a guess: nothing was traced. The only product change since the passing run cannot affect a ledger of seven nodes.
+The three are exactly those blocks' proposals of the pattern `independent`, whose rule reads `id_hash`; the other seven are `unanimous`. The node's ballots on that pattern 153 ms earlier and 81 ms later are recorded, and it logged no failure of a rule.
+So single positions of a page lack a choice, which suggests the policy or the scan of undecided positions, and not a lost record. That is a guess: nothing was traced. The only product change since the passing run cannot affect a ledger of seven nodes.
