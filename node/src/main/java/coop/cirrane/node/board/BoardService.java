@@ -80,6 +80,9 @@ public final class BoardService implements AutoCloseable {
 
   private Optional<Board> lastBoard = Optional.empty();
 
+  /** A node that was not this voter yet, as during a replay, has refused the decisions. */
+  private int lastVoterNumber = -1;
+
   /** Whether a relayed instruction was skipped for a cause that can pass. */
   private boolean needsRefetch;
 
@@ -92,7 +95,7 @@ public final class BoardService implements AutoCloseable {
     this.node = node;
     this.votes = votes;
     this.onFailure = onFailure;
-    store = new InstructionStore(node.dataDirectory(), getLedgerTimeMs());
+    store = new InstructionStore(node.dataDirectory(), getLedgerTimeMs(), this::isOwnMember);
     relay = new InstructionRelay(store, send::accept, this::addRelayedInstructions);
   }
 
@@ -114,6 +117,11 @@ public final class BoardService implements AutoCloseable {
     Snapshot snapshot = getSnapshot();
     int index = snapshot.indexOf(nodeId);
     return index < 0 ? Optional.empty() : Optional.of(snapshot.getNode(index).memberId());
+  }
+
+  /** A node that has left the snapshot casts and relays nothing, and still serves exports. */
+  private boolean isOwnMember(String memberId) {
+    return findMemberId(node.nodeId()).map(memberId::equals).orElse(true);
   }
 
   private List<String> listPeerIds() {
@@ -164,8 +172,10 @@ public final class BoardService implements AutoCloseable {
   private void runRound() {
     store.removeExpiredProposals(getLedgerTimeMs());
     Optional<Board> board = findBoard();
-    if (!board.equals(lastBoard) || needsRefetch) {
+    int voterNumber = votes.engine().getVoterNumber();
+    if (!board.equals(lastBoard) || voterNumber != lastVoterNumber || needsRefetch) {
       lastBoard = board;
+      lastVoterNumber = voterNumber;
       needsRefetch = false;
       relay.resetProgress();
       uncastIds.addAll(store.listLiveProposals(0).values());

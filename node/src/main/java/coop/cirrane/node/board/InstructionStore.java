@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * The instructions that this node has accepted, by proposal. They stay on disk for exports. Those
@@ -43,11 +44,15 @@ final class InstructionStore implements AutoCloseable {
   record Row(Digest proposalId, long deadlineMs, List<VoteInstruction> instructions) {}
 
   private final DurableRows rows;
+  private final Predicate<String> isOwnMember;
   private final Map<Digest, LiveProposal> liveById = new HashMap<>();
   private final NavigableMap<Long, Digest> idsBySequence = new TreeMap<>();
   private long lastSequence;
 
-  InstructionStore(Path dataDirectory, long ledgerTimeMs) throws IOException {
+  /** {@code isOwnMember} excludes the instructions of the member that had this directory before. */
+  InstructionStore(Path dataDirectory, long ledgerTimeMs, Predicate<String> isOwnMember)
+      throws IOException {
+    this.isOwnMember = isOwnMember;
     rows =
         new DurableRows(
             dataDirectory.resolve(DIRECTORY_NAME),
@@ -92,7 +97,9 @@ final class InstructionStore implements AutoCloseable {
             row,
             reader -> {
               DurableRows.checkVersion(reader);
-              return reader.readList(MAX_INSTRUCTIONS_PER_PROPOSAL, VoteInstruction::read);
+              return reader.readList(MAX_INSTRUCTIONS_PER_PROPOSAL, VoteInstruction::read).stream()
+                  .filter(instruction -> isOwnMember.test(instruction.memberId()))
+                  .toList();
             });
   }
 

@@ -171,6 +171,15 @@ final class AwaitingIndex {
     }
   }
 
+  /**
+   * Keeps the page for another {@link #LATE_RETENTION_MS}, which outlasts a call that votes on it.
+   */
+  void renewRetention(AwaitingPage page) {
+    if (closedPages.containsKey(page)) {
+      closedPages.putLast(page, clockMs.getAsLong() + LATE_RETENTION_MS);
+    }
+  }
+
   /** Requires that the page has no open position. Its positions then wait for nothing. */
   void removePage(AwaitingPage page) {
     page.isRemoved = true;

@@ -24,7 +24,7 @@ final class AwaitingPage {
 
   /** What a position waits for. */
   enum State {
-    /** Nothing: the replica has a choice, or the deadline has passed. */
+    /** Nothing: the replica has a choice or has not asked yet, or the deadline has passed. */
     NONE(Choice.BLANK),
     RULES(Choice.BLANK),
     OPERATOR(Choice.BLANK),

@@ -46,7 +46,7 @@ final class DeferredBallots {
   final HeldBallots holds;
   private final PolicyThread thread;
   private final LedgerViews.FinalView ledger;
-  private final ManualVoteStore votes;
+  private final OwnVotes votes;
   private final WebhookRequest.Origin origin;
   private final RuleFailures ruleFailures;
   private final Queue<AwaitingPage> backlog = new ArrayDeque<>();
@@ -65,7 +65,7 @@ final class DeferredBallots {
       PolicyThread thread,
       ReplicaAccess replica,
       LedgerViews.FinalView ledger,
-      ManualVoteStore votes,
+      OwnVotes votes,
       HeldBallots holds,
       RuleFailures ruleFailures,
       WebhookRequest.Origin origin,
@@ -270,7 +270,7 @@ final class DeferredBallots {
   }
 
   private void evaluateProposal(AwaitingPage page, int position, SignedProposal proposal) {
-    Choice choice = votes.getChoice(proposal.id());
+    Choice choice = votes.getChoice(proposal.id(), Optional.of(page.batch));
     if (choice == Choice.BLANK) {
       LedgerView view = index.createView(ledger, page, position, proposal);
       Verdict verdict = rules.evaluate(proposal.proposal(), proposal.id(), view);
@@ -299,7 +299,7 @@ final class DeferredBallots {
     SignedProposal proposal = AwaitingPage.readProposal(page.batch, position);
     LedgerView view = index.createView(ledger, page, position, proposal);
     Verdict verdict = rules.evaluate(proposal.proposal(), proposal.id(), view);
-    return verdict.action() == Action.BOARD || verdict.awaitsValidFile();
+    return verdict.action() == Action.BOARD || verdict.mayBeReserved();
   }
 
   /** Lets the current rules judge a held position. Returns false if it is not held. */

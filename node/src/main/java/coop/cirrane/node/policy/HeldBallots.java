@@ -16,6 +16,7 @@ import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntSupplier;
 
 /**
  * Remembers which open ballots have awaited the operator or the board, so that no later policy
@@ -31,10 +32,12 @@ final class HeldBallots implements AutoCloseable {
   private static final int MAX_DELETIONS_PER_STEP = 4_096;
 
   private final DurableRows rows;
+  private final IntSupplier getVoterNumber;
   private final Set<AwaitingPage> changedPages = new LinkedHashSet<>();
   private long cleanedUntilMs;
 
-  HeldBallots(Path dataDirectory) throws IOException {
+  HeldBallots(Path dataDirectory, IntSupplier getVoterNumber) throws IOException {
+    this.getVoterNumber = getVoterNumber;
     rows =
         new DurableRows(
             dataDirectory.resolve(DIRECTORY_NAME),
@@ -49,14 +52,19 @@ final class HeldBallots implements AutoCloseable {
         .toBytes();
   }
 
-  /** Restores the holds of a page that enters the index. */
+  /** Restores the holds of a page that enters the index, unless they are those of a predecessor. */
   void loadHolds(AwaitingPage page) {
     byte[] row = rows.findRow(toKey(page.lastDeadlineMs, page.firstNumber));
     if (row != null) {
       ByteReader reader = new ByteReader(row);
       DurableRows.checkVersion(reader);
-      page.heldPositions.or(BitSet.valueOf(reader.readBytes(Limits.MAX_BATCH_SIZE)));
-      page.boardPositions.or(BitSet.valueOf(reader.readBytes(Limits.MAX_BATCH_SIZE)));
+      BitSet heldPositions = BitSet.valueOf(reader.readBytes(Limits.MAX_BATCH_SIZE));
+      BitSet boardPositions = BitSet.valueOf(reader.readBytes(Limits.MAX_BATCH_SIZE));
+      // The rows of earlier releases end before the voter number.
+      if (!reader.hasRemaining() || reader.readInt() == getVoterNumber.getAsInt()) {
+        page.heldPositions.or(heldPositions);
+        page.boardPositions.or(boardPositions);
+      }
     }
   }
 
@@ -115,17 +123,18 @@ final class HeldBallots implements AutoCloseable {
 
   /** Returns when all holds are durable. */
   void writeHolds() {
-    writeChanges(changedPages.stream().map(HeldBallots::toPut).toList());
+    writeChanges(changedPages.stream().map(this::toPut).toList());
     changedPages.clear();
   }
 
-  private static StateChange toPut(AwaitingPage page) {
+  private StateChange toPut(AwaitingPage page) {
     return new StateChange.Put(
         toKey(page.lastDeadlineMs, page.firstNumber),
         new ByteWriter()
             .writeByte(DurableRows.ROW_VERSION)
             .writeBytes(page.heldPositions.toByteArray())
             .writeBytes(page.boardPositions.toByteArray())
+            .writeInt(getVoterNumber.getAsInt())
             .toBytes());
   }
 

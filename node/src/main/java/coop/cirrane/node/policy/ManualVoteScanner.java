@@ -28,6 +28,7 @@ final class ManualVoteScanner {
 
   private final PolicyThread thread;
   private final LedgerView ledger;
+  private final OwnVotes ownVotes;
   private final ManualVoteStore votes;
   private final ProposalLocator locator;
   private final PageLoader loader;
@@ -37,16 +38,12 @@ final class ManualVoteScanner {
   /** The votes whose tally the replica thread has yet to read. */
   private int runningCount;
 
-  ManualVoteScanner(
-      PolicyThread thread,
-      LedgerView ledger,
-      ManualVoteStore votes,
-      ProposalLocator locator,
-      PageLoader loader) {
+  ManualVoteScanner(PolicyThread thread, LedgerView ledger, OwnVotes ownVotes, PageLoader loader) {
     this.thread = thread;
     this.ledger = ledger;
-    this.votes = votes;
-    this.locator = locator;
+    this.ownVotes = ownVotes;
+    votes = ownVotes.store();
+    locator = ownVotes.locator();
     this.loader = loader;
     nextRoundMs = thread.getElapsedMs() + FIRST_ROUND_DELAY_MS;
   }
@@ -69,7 +66,7 @@ final class ManualVoteScanner {
       // Block time is agreed, so a wrong local clock deletes no vote.
       if (vote.deadlineMs() < ledger.getTimeMs()) {
         expiredIds.add(vote.proposalId());
-      } else if (!vote.isRecorded()) {
+      } else if (!vote.isRecorded() && ownVotes.isOwn(vote, Optional.empty())) {
         findOutcome(vote.proposalId()).ifPresent(outcome -> readTally(vote, outcome.number()));
       }
     }
@@ -101,9 +98,9 @@ final class ManualVoteScanner {
     runningCount--;
     if (location.isPresent() && location.get().recordedChoice() == Choice.BLANK) {
       var _ = loader.loadPage(location.get().number());
-    } else {
-      votes.updateVotes(
-          List.of(new Vote(vote.proposalId(), vote.choice(), vote.deadlineMs(), true)), List.of());
+    } else if (votes.findVote(vote.proposalId()).equals(Optional.of(vote))) {
+      // A successor's vote can have replaced the row during the read.
+      votes.updateVotes(List.of(vote.markRecorded()), List.of());
     }
   }
 }

@@ -13,18 +13,38 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /**
  * The operator's votes by proposal ID, on disk until their deadlines. The database is created with
- * the first vote. One thread writes, and any thread reads.
+ * the first vote. One thread writes, and any thread reads. It can hold the votes of another voter,
+ * whose data directory this node has taken over; see {@link OwnVotes}.
  */
 final class ManualVoteStore implements AutoCloseable {
   static final String DIRECTORY_NAME = "manual-votes.db";
 
   private final DurableRows rows;
 
-  /** {@code isRecorded} is set once the ledger holds a ballot of this node and the outcome. */
-  record Vote(Digest proposalId, Choice choice, long deadlineMs, boolean isRecorded) {
+  /**
+   * One vote.
+   *
+   * @param isRecorded set once the ledger holds a ballot of this node and the outcome
+   * @param voterNumber the voter that cast it; earlier releases did not store it
+   */
+  record Vote(
+      Digest proposalId,
+      Choice choice,
+      long deadlineMs,
+      boolean isRecorded,
+      OptionalInt voterNumber) {
+    Vote(Digest proposalId, Choice choice, long deadlineMs, boolean isRecorded) {
+      this(proposalId, choice, deadlineMs, isRecorded, OptionalInt.empty());
+    }
+
+    Vote markRecorded() {
+      return new Vote(proposalId, choice, deadlineMs, true, voterNumber);
+    }
+
     private static Vote decode(byte[] key, byte[] row) {
       return ByteReader.decode(
           row,
@@ -34,19 +54,20 @@ final class ManualVoteStore implements AutoCloseable {
                 ByteReader.decode(key, Digest::read),
                 reader.readEnum(Choice.values()),
                 reader.readLong(),
-                reader.readBoolean());
+                reader.readBoolean(),
+                reader.hasRemaining() ? OptionalInt.of(reader.readInt()) : OptionalInt.empty());
           });
     }
 
     private StateChange toPut() {
-      return new StateChange.Put(
-          toKey(proposalId),
+      ByteWriter writer =
           new ByteWriter()
               .writeByte(DurableRows.ROW_VERSION)
               .writeEnum(choice)
               .writeLong(deadlineMs)
-              .writeBoolean(isRecorded)
-              .toBytes());
+              .writeBoolean(isRecorded);
+      voterNumber.ifPresent(writer::writeInt);
+      return new StateChange.Put(toKey(proposalId), writer.toBytes());
     }
   }
 
@@ -66,13 +87,12 @@ final class ManualVoteStore implements AutoCloseable {
     return new ByteWriter().write(proposalId).toBytes();
   }
 
-  Choice getChoice(Digest proposalId) {
+  Optional<Vote> findVote(Digest proposalId) {
     if (!rows.exists()) {
-      return Choice.BLANK;
+      return Optional.empty();
     }
     byte[] key = toKey(proposalId);
-    byte[] row = rows.findRow(key);
-    return row == null ? Choice.BLANK : Vote.decode(key, row).choice();
+    return Optional.ofNullable(rows.findRow(key)).map(row -> Vote.decode(key, row));
   }
 
   /** Returns when the votes are durable. */

@@ -29,6 +29,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -56,7 +57,7 @@ public final class ManualVoting {
   private final AwaitingIndex index;
   private final ChoiceSender sender;
   private final PageLoader loader;
-  private final ManualVoteStore votes;
+  private final OwnVotes votes;
 
   /** The result of a manual vote on one proposal. */
   public enum Result {
@@ -103,7 +104,7 @@ public final class ManualVoting {
       ProposalLocator locator,
       LedgerView ledger,
       DeferredBallots deferred,
-      ManualVoteStore votes) {
+      OwnVotes votes) {
     this.thread = thread;
     this.locator = locator;
     this.ledger = ledger;
@@ -256,17 +257,22 @@ public final class ManualVoting {
   }
 
   /**
-   * Only the replica and its signer know whether this node has chosen on a page that the index
-   * lacks. Returns the heights of the pages for which they could not tell.
+   * Only the replica and its signer know whether this node has chosen on a position that the index
+   * lacks. A lagging replica asks about a page in parts, so the index can hold the page's other
+   * positions. Returns the heights of the pages for which they could not tell.
    */
   private CompletableFuture<Set<Long>> loadPages(List<Target> targets) {
     Map<Long, CompletableFuture<Boolean>> loadsByHeight = new HashMap<>();
     for (Target target : targets) {
       if (target.refusal().isEmpty()
           && target.recordedChoice() == Choice.BLANK
-          && readStoredChoice(target.proposalId()) == Choice.BLANK) {
+          && readStoredChoice(target) == Choice.BLANK) {
         Location location = target.location().orElseThrow();
-        if (index.findPage(location.number()) == null) {
+        AwaitingPage page = index.findPage(location.number());
+        if (page != null) {
+          index.renewRetention(page);
+        }
+        if (page == null || page.getState(location.position()) == State.NONE) {
           loadsByHeight.computeIfAbsent(
               location.getHeight(), _ -> loader.loadPage(location.number()));
         }
@@ -280,11 +286,12 @@ public final class ManualVoting {
   private Map<Digest, Result> decideVotes(List<Target> targets, Call call) {
     Map<Digest, Result> results = new HashMap<>();
     List<Target> accepted = new ArrayList<>();
+    int voterNumber = locator.getVoterNumber();
     for (Target target : targets) {
-      Choice earlierChoice = readStoredChoice(target.proposalId());
+      Choice earlierChoice = readStoredChoice(target);
       Result result;
       if (earlierChoice == Choice.BLANK) {
-        result = checkNewVote(target, call);
+        result = voterNumber < 0 ? Result.NOT_AWAITING : checkNewVote(target, call);
         if (result == Result.ACCEPTED || result == Result.LATE) {
           accepted.add(target);
         }
@@ -293,14 +300,11 @@ public final class ManualVoting {
       }
       results.put(target.proposalId(), result);
     }
-    storeAndCast(accepted, call.choice);
+    storeAndCast(accepted, call.choice, voterNumber);
     return results;
   }
 
   private Result checkNewVote(Target target, Call call) {
-    if (replica.getEpoch().snapshot().indexOf(locator.nodeId()) < 0) {
-      return Result.NOT_AWAITING;
-    }
     if (!replica.hasCurrentKeys().getAsBoolean()) {
       return Result.UNAVAILABLE;
     }
@@ -313,7 +317,7 @@ public final class ManualVoting {
       return refusal;
     }
     AwaitingPage page = index.findPage(location.number());
-    if (page == null) {
+    if (page == null || page.getState(location.position()) == State.NONE) {
       boolean isUnknown =
           call.failedHeights.contains(location.getHeight())
               || loader.isPostponed(location.number());
@@ -336,26 +340,29 @@ public final class ManualVoting {
     return page.decidedPositions.get(location.position()) ? Result.LATE : Result.ACCEPTED;
   }
 
-  private Choice readStoredChoice(Digest proposalId) {
+  private Choice readStoredChoice(Target target) {
     try {
-      return votes.getChoice(proposalId);
+      return votes.getChoice(target.proposalId(), target.location().map(Location::batch));
     } catch (RuntimeException e) {
       replica.onFailure().accept(e);
       throw e;
     }
   }
 
-  private void storeAndCast(List<Target> targets, Choice choice) {
+  private void storeAndCast(List<Target> targets, Choice choice, int voterNumber) {
     try {
-      votes.writeVotes(
-          Lists.transform(
-              targets,
-              target ->
-                  new ManualVoteStore.Vote(
-                      target.proposalId(),
-                      choice,
-                      target.location().orElseThrow().deadlineMs(),
-                      false)));
+      votes
+          .store()
+          .writeVotes(
+              Lists.transform(
+                  targets,
+                  target ->
+                      new ManualVoteStore.Vote(
+                          target.proposalId(),
+                          choice,
+                          target.location().orElseThrow().deadlineMs(),
+                          false,
+                          OptionalInt.of(voterNumber))));
     } catch (IOException | RuntimeException e) {
       var failure = new IOException("cannot write the manual votes: " + e.getMessage(), e);
       replica.onFailure().accept(failure);

@@ -48,6 +48,7 @@ public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoClos
   final LedgerViews.FinalView ledger;
   private final Optional<PolicyWatcher> watcher;
   private final ManualVoteStore votes;
+  private final ProposalLocator locator;
   private final RuleFailures ruleFailures = new RuleFailures();
   final DeferredBallots deferred;
   private final ManualVoting manualVoting;
@@ -102,12 +103,13 @@ public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoClos
             .orElseGet(() -> RuleSet.createManual("the node has no policy", false));
     boundTypes = replica.listTypeNames();
     rules = fileRules.bindTypes(boundTypes);
-    var holds = new HeldBallots(dataDirectory);
+    locator = new ProposalLocator(origin.nodeId(), replica);
+    var ownVotes = new OwnVotes(votes, locator);
+    var holds = new HeldBallots(dataDirectory, locator::getVoterNumber);
     deferred =
-        new DeferredBallots(thread, replica, ledger, votes, holds, ruleFailures, origin, rules);
-    var locator = new ProposalLocator(origin.nodeId(), replica);
-    manualVoting = new ManualVoting(thread, locator, ledger, deferred, votes);
-    scanner = new ManualVoteScanner(thread, ledger, votes, locator, deferred.loader);
+        new DeferredBallots(thread, replica, ledger, ownVotes, holds, ruleFailures, origin, rules);
+    manualVoting = new ManualVoting(thread, locator, ledger, deferred, ownVotes);
+    scanner = new ManualVoteScanner(thread, ledger, ownVotes, deferred.loader);
     status = deferred.getStatus();
   }
 
@@ -200,6 +202,11 @@ public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoClos
   /** Returns the rules in force. Thread-safe. */
   public RuleSet getRules() {
     return rules;
+  }
+
+  /** Returns -1 while this node is not in the snapshot. Thread-safe. */
+  public int getVoterNumber() {
+    return locator.getVoterNumber();
   }
 
   EventLoop getEventLoop() {

@@ -3,6 +3,7 @@ package coop.cirrane.node.policy;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
@@ -32,6 +33,21 @@ record ProposalLocator(String nodeId, ReplicaAccess replica) {
    *     page then lacks the ballot that the tally and the receipt show.
    */
   record Outcome(long ledgerIndex, OptionalLong number, int nodeIndex, boolean isKeyChanged) {}
+
+  /** Returns -1 while this node is not in the snapshot. Thread-safe. */
+  int getVoterNumber() {
+    Snapshot snapshot = replica.getEpoch().snapshot();
+    int nodeIndex = snapshot.indexOf(nodeId);
+    return nodeIndex < 0 ? -1 : snapshot.getVoterNumber(nodeIndex);
+  }
+
+  /** Rules versions 1 to 3 identify a voter by its node ID. Thread-safe. */
+  boolean wasVoterAtOpening(PackedBatch batch) {
+    Snapshot opening = getSnapshot(batch.openingHeader().epoch());
+    return opening.rulesVersion() < RulesVersion.FOURTH
+        ? opening.indexOf(nodeId) >= 0
+        : opening.indexOfVoter(getVoterNumber()) >= 0;
+  }
 
   /** Requires the replica thread. */
   Optional<Location> findOpenProposal(Digest proposalId) {

@@ -77,7 +77,7 @@ class InstructionRelayTest {
     Random random = new Random(seed);
     List<VoteInstruction> instructions =
         IntStream.range(0, 700).mapToObj(InstructionRelayTest::signInstruction).toList();
-    try (var store = new InstructionStore(directory, 0)) {
+    try (var store = new InstructionStore(directory, 0, _ -> true)) {
       store.writeRows(
           Lists.transform(
               instructions,
@@ -89,12 +89,12 @@ class InstructionRelayTest {
     List<BoardMessage> messages = new ArrayList<>();
     BiConsumer<List<String>, BoardMessage> send =
         (_, message) -> messages.add(ByteReader.decode(message.encode(), BoardMessage::read));
-    try (var empty = new InstructionStore(directory.resolve("other"), 0)) {
+    try (var empty = new InstructionStore(directory.resolve("other"), 0, _ -> true)) {
       var receiver = new InstructionRelay(empty, send, received::addAll);
       receiver.sendSummary(List.of("peer"));
       assertEquals(List.of(), messages);
       for (int roundCount : List.of(1, 40)) {
-        try (var store = new InstructionStore(directory, 100)) {
+        try (var store = new InstructionStore(directory, 100, _ -> true)) {
           var sender = new InstructionRelay(store, send, _ -> {});
           for (int round = 0; round < roundCount; round++) {
             sender.sendSummary(List.of("peer"));
@@ -110,5 +110,18 @@ class InstructionRelayTest {
       }
     }
     assertEquals(Set.copyOf(instructions.subList(100, 700)), received);
+  }
+
+  @Test
+  void aSuccessorOfAnotherMemberNeitherCountsNorRelaysStoredInstructions() throws IOException {
+    VoteInstruction instruction = signInstruction(1);
+    try (var store = new InstructionStore(directory, 0, "north"::equals)) {
+      store.writeRows(
+          List.of(new InstructionStore.Row(instruction.proposalId(), 1, List.of(instruction))));
+      assertEquals(List.of(instruction), store.listInstructions(instruction.proposalId()));
+    }
+    try (var store = new InstructionStore(directory, 0, "south"::equals)) {
+      assertEquals(List.of(), store.listInstructions(instruction.proposalId()));
+    }
   }
 }

@@ -214,13 +214,7 @@ class LateBallotsTest {
     assertEquals(0, fixture.engine.countPages());
   }
 
-  /** The node votes yes on three proposals, of which one passes. Then its ID gets a new holder. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aSuccessorInheritsNoChoice(boolean isWithinOneBoundary) throws IOException {
-    List<SignedProposal> proposals = fixture.createProposals(3);
-    fixture.chain.vote(fixture.commitPage(proposals), "yyy", 0);
-    fixture.chain.vote(0, "y", 1, 2, 3);
+  private void admitSuccessor(boolean isWithinOneBoundary) {
     String nodeId = PolicyFixture.NODE_ID;
     NodeInfo spare = fixture.network.createNode("spare", TestNetwork.getMemberId(0), 10, "east");
     NodeInfo successor = fixture.chain.createNode(nodeId, "successor", 10);
@@ -236,6 +230,69 @@ class LateBallotsTest {
     }
     assertEquals(successor, fixture.chain.getSnapshot().getNode(0));
     fixture.chain.commitFences(fixture.chain.listNodeIndexes());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSuccessorInheritsNoStoredVote(boolean isOfEarlierRelease) throws IOException {
+    SignedProposal proposal = fixture.commitProposal();
+    if (isOfEarlierRelease) {
+      long deadlineMs = proposal.proposal().deadlineMs();
+      try (var store = new ManualVoteStore(directory)) {
+        store.writeVotes(
+            List.of(new ManualVoteStore.Vote(proposal.id(), Choice.YES, deadlineMs, false)));
+      }
+    } else {
+      assertEquals(Result.ACCEPTED, fixture.castVote(proposal, Choice.YES));
+    }
+    fixture.restart();
+    fixture.runTasks();
+    assertEquals(Choice.YES, fixture.getBallot(proposal));
+
+    admitSuccessor(false);
+    fixture.restart();
+    fixture.advanceTime(10_000);
+    assertEquals(Choice.BLANK, fixture.getBallot(proposal));
+    assertEquals(Result.ACCEPTED, fixture.castVote(proposal, Choice.NO));
+    fixture.restart();
+    fixture.advanceTime(10_000);
+    assertEquals(Choice.NO, fixture.getBallot(proposal));
+  }
+
+  @Test
+  void aSuccessorInheritsNoHold() throws IOException {
+    fixture.reload("version: 2");
+    SignedProposal proposal = fixture.commitProposal();
+    fixture.advanceTime(1_000);
+    admitSuccessor(false);
+    restartWithPolicy(ABSTAIN_POLICY);
+    fixture.advanceTime(1_000);
+    assertEquals(Choice.ABSTAIN, fixture.getBallot(proposal));
+  }
+
+  /** A lagging replica asks about the open position first. */
+  @Test
+  void aVoteIsAcceptedOnAPositionAboutWhichTheReplicaHasNotAsked() throws IOException {
+    List<SignedProposal> proposals = fixture.createProposals(2);
+    fixture.chain.vote(fixture.commitPage(proposals), "y", 1, 2, 3);
+    fixture.restartEngine();
+    fixture.askAboutOpenPositions(0);
+
+    fixture.isSignerReachable = false;
+    assertEquals(Result.UNAVAILABLE, fixture.castVote(proposals.getFirst(), Choice.NO));
+    fixture.isSignerReachable = true;
+    assertEquals(Result.LATE, fixture.castVote(proposals.getFirst(), Choice.NO));
+    assertEquals(List.of(Choice.NO, Choice.BLANK), listBallots(proposals));
+  }
+
+  /** The node votes yes on three proposals, of which one passes. Then its ID gets a new holder. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSuccessorInheritsNoChoice(boolean isWithinOneBoundary) throws IOException {
+    List<SignedProposal> proposals = fixture.createProposals(3);
+    fixture.chain.vote(fixture.commitPage(proposals), "yyy", 0);
+    fixture.chain.vote(0, "y", 1, 2, 3);
+    admitSuccessor(isWithinOneBoundary);
     fixture.chain.vote(0, "-y", 1, 2, 3, 4);
     restartWithPolicy("version: 2");
     fixture.advanceTime(10_000);

@@ -51,7 +51,9 @@ class ManualVoteReadErrorTest {
       assertTrue(fault.equals(Fault.FOLIO_ONCE) || output.contains("the start failed"), output);
       assertFalse(output.contains("delete"), output);
       try (ManualVoteStore store = new ManualVoteStore(data)) {
-        assertEquals(Choice.NO, store.getChoice(Digest.ZERO));
+        assertEquals(
+            Choice.NO,
+            store.findVote(Digest.ZERO).map(ManualVoteStore.Vote::choice).orElse(Choice.BLANK));
       }
     }
   }

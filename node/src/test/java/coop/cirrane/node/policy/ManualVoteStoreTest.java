@@ -49,7 +49,8 @@ class ManualVoteStoreTest {
         Files.write(copy.resolve(file.getFileName()), bytes);
       }
       try (ManualVoteStore store = new ManualVoteStore(dataDirectory)) {
-        if (store.getChoice(Digest.ZERO) != Choice.NO) {
+        if (store.findVote(Digest.ZERO).map(ManualVoteStore.Vote::choice).orElse(Choice.BLANK)
+            != Choice.NO) {
           undetectedIndexes.add(index);
         }
       } catch (IOException | RuntimeException expected) {

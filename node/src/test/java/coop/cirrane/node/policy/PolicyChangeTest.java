@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.base.Splitter;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.KeyChange;
@@ -161,5 +162,41 @@ class PolicyChangeTest {
             new KeyChange(PolicyFixture.TYPE, "a", "-1"),
             new KeyChange(PolicyFixture.TYPE, "b", value));
     assertEquals(Result.RESERVED, fixture.castVote(proposal, Choice.YES));
+  }
+
+  /** The rules withhold the yes on "withheld", and on a value that can round to at most 500. */
+  @ParameterizedTest
+  @ValueSource(strings = {"withheld=1,manual=1", "manual=1,withheld=1", "a=500.00000000000000001"})
+  void aTokenCannotVoteIfAnyChangeAwaitsTheCorrectedFile(String changes) throws IOException {
+    fixture.reload(
+        APPROVE_ALL
+            + BOARD
+            + """
+            rules:
+              - {when: proposal_type == 'bylwa', vote: board}
+              - {when: key == 'manual', vote: manual}
+              - {when: value > 500, vote: no}
+            """);
+    SignedProposal proposal =
+        fixture.commitProposal(
+            Splitter.on(',').withKeyValueSeparator('=').split(changes).entrySet().stream()
+                .map(each -> new KeyChange(PolicyFixture.TYPE, each.getKey(), each.getValue()))
+                .toArray(KeyChange[]::new));
+    assertEquals(Result.RESERVED, fixture.castVote(proposal, Choice.YES));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"yes", "manual"})
+  void aTokenCannotVoteLateIfTheOutcomeHidesARuleForTheBoard(String defaultVote)
+      throws IOException {
+    fixture.reload(
+        "version: 2\nrules: [{when: value > current_value, vote: board}]\ndefault: %s\n%s"
+            .formatted(defaultVote, BOARD));
+    SignedProposal proposal =
+        fixture.chain.createProposal(ProposalType.WEIGHT_CHANGE, PolicyFixture.NODE_ID, "11");
+    fixture.chain.vote(fixture.chain.openProposals(proposal), "y", 1, 2, 3);
+    fixture.commitEmptyBlock();
+    fixture.restart();
+    assertEquals(Result.RESERVED, fixture.castVote(proposal, Choice.NO));
   }
 }

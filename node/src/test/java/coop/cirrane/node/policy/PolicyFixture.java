@@ -173,6 +173,14 @@ final class PolicyFixture implements AutoCloseable {
     }
   }
 
+  /** Asks about a part of the page of {@code number}, as a lagging replica does. */
+  void askAboutOpenPositions(long number) {
+    EngineState state = getState();
+    PageView page = state.findPage(number).orElseThrow();
+    assertEquals(0, engine.decidePage(page, page.listOpenPositions(), state).countBallots());
+    runTasks();
+  }
+
   private Digest getId(long number) {
     PageView page = chain.getState().findPage(number).orElseThrow();
     return page.batch().getId((int) (number - page.layout().firstNumber()));

@@ -28,6 +28,8 @@ public final class RuleSet {
       Verdict.createManual("the webhook cannot see the version that expected_version names");
   private static final Verdict STATE_AFTER_OUTCOME =
       Verdict.createManual("the vote would depend on the state after the proposal's outcome");
+  private static final Verdict RESERVED_AFTER_OUTCOME =
+      new Verdict(Action.BOARD, STATE_AFTER_OUTCOME.reason(), false);
   private static final Verdict INEXACT_NUMBER =
       Verdict.createManual("the vote depends on digits that a double cannot hold");
   private static final Verdict MANY_INEXACT_NUMBERS =
@@ -176,10 +178,10 @@ public final class RuleSet {
       return new ChangeVerdict(CHARTER_CHANGE, Optional.empty());
     }
     var variables = new RuleVariables(input);
-    Verdict verdict = evaluateAllRoundings(variables);
+    Verdict verdict = evaluateAllRoundings(input, variables);
     if (verdict.action() != Action.MANUAL
         && verdict.action() != Action.BOARD
-        && readsOutcome(input, variables, verdict)) {
+        && readsOutcome(input, variables, verdict.action() == Action.WEBHOOK)) {
       return new ChangeVerdict(STATE_AFTER_OUTCOME, Optional.empty());
     }
     Optional<Verdict> yesObstacle = Optional.empty();
@@ -253,9 +255,8 @@ public final class RuleSet {
   }
 
   /** Returns whether the rules or the webhook would judge a change by its own effect. */
-  private boolean readsOutcome(PolicyInput input, RuleVariables variables, Verdict verdict) {
+  private boolean readsOutcome(PolicyInput input, RuleVariables variables, boolean isWebhook) {
     LedgerView ledger = input.getLedger();
-    boolean isWebhook = verdict.action() == Action.WEBHOOK;
     boolean mayRemoveOffender =
         input.getType().equals(ProposalType.NODE_BAN)
             || input.getType().equals(ProposalType.MEMBERSHIP_CHANGE);
@@ -297,8 +298,8 @@ public final class RuleSet {
   }
 
   /** A proposer chooses the value, so an undecidable one must not avoid a rule for the board. */
-  private Verdict evaluateAllRoundings(RuleVariables variables) {
-    Verdict first = findFirstMatch(variables);
+  private Verdict evaluateAllRoundings(PolicyInput input, RuleVariables variables) {
+    Verdict first = findFirstMatch(input, variables);
     Verdict verdict = first;
     while (!first.isError() && verdict.action() != Action.BOARD && variables.selectNextRounding()) {
       if (variables.hasTooManyInexactNumbers()) {
@@ -306,19 +307,25 @@ public final class RuleSet {
             ? MANY_INEXACT_NUMBERS
             : new Verdict(Action.BOARD, MANY_INEXACT_NUMBERS.reason(), false);
       }
-      Verdict other = findFirstMatch(variables);
+      Verdict other = findFirstMatch(input, variables);
       if (other.action() != first.action()) {
-        verdict = other.action() == Action.BOARD ? other : INEXACT_NUMBER;
+        verdict = other.action() == Action.BOARD ? other : INEXACT_NUMBER.addReservation(verdict);
       }
+      verdict = verdict.addReservation(other);
     }
     return verdict;
   }
 
-  private Verdict findFirstMatch(RuleVariables variables) {
+  private Verdict findFirstMatch(PolicyInput input, RuleVariables variables) {
     for (int index = 0; index < rules.size(); index++) {
       Rule rule = rules.get(index);
       try {
-        if (rule.condition().evaluate(variables)) {
+        boolean isMatch = rule.condition().evaluate(variables);
+        // On the state before the outcome, this rule or a later one may give the board.
+        if (index <= lastBoardIndex && readsOutcome(input, variables, false)) {
+          return RESERVED_AFTER_OUTCOME;
+        }
+        if (isMatch) {
           return rule.verdict();
         }
       } catch (RuntimeException e) {
