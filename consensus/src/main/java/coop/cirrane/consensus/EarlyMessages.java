@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import coop.cirrane.consensus.collect.PeerByteQuota;
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Sender;
 import coop.cirrane.core.codec.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +26,7 @@ final class EarlyMessages {
   static final int MAX_BYTES = 8 << 20;
 
   /** Encoded, since a decoded message can be many times larger. */
-  private record Held(String peerId, byte[] encoded) {}
+  private record Held(Sender sender, byte[] encoded) {}
 
   private final List<Held> messages = new ArrayList<>();
   private final Multiset<String> countsByPeer = HashMultiset.create();
@@ -33,23 +34,24 @@ final class EarlyMessages {
       new PeerByteQuota(RESERVED_BYTES_PER_PEER, MAX_BYTES_PER_PEER, MAX_BYTES);
 
   /** Requires a peer of the current snapshot, which bounds the number of peers. */
-  void add(String peerId, Message message) {
+  void add(Sender sender, Message message) {
+    String peerId = sender.nodeId();
     if (countsByPeer.count(peerId) == MAX_COUNT_PER_PEER) {
       return;
     }
     countsByPeer.add(peerId);
     byte[] encoded = message.encode();
     if (quota.tryAcquire(peerId, encoded.length)) {
-      messages.add(new Held(peerId, encoded));
+      messages.add(new Held(sender, encoded));
     }
   }
 
-  void drain(BiConsumer<String, Message> deliver) {
+  void drain(BiConsumer<Sender, Message> deliver) {
     List<Held> drained = List.copyOf(messages);
     messages.clear();
     countsByPeer.clear();
     quota.releaseAll();
     drained.forEach(
-        held -> deliver.accept(held.peerId(), ByteReader.decode(held.encoded(), Message::read)));
+        held -> deliver.accept(held.sender(), ByteReader.decode(held.encoded(), Message::read)));
   }
 }

@@ -4,6 +4,7 @@ import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.pacing.CatchUpRules;
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Sender;
 import java.util.List;
 
 /** Passes each message to the component that handles it, by its kind and its sender's epoch. */
@@ -79,7 +80,7 @@ final class MessageRouter {
         }
 
         if (message.epoch() == epochNumber + 1 && senderIndex >= 0) {
-          earlyMessages.add(peerId, message);
+          earlyMessages.add(Sender.of(context.epoch.snapshot(), peerId), message);
         } else if (message.epoch() < epochNumber) {
           routeOldMessage(epochNumber, peerId, message);
         }
@@ -107,9 +108,17 @@ final class MessageRouter {
     };
   }
 
-  /** Routes the messages that arrived before the epoch of {@code instance} started. */
+  /**
+   * Routes the messages that arrived before the epoch of {@code instance} started, except those of
+   * keys that it has retired.
+   */
   void routeEarlyMessages(EpochInstance instance) {
-    earlyMessages.drain((peerId, message) -> routeMessage(instance, peerId, message));
+    earlyMessages.drain(
+        (sender, message) -> {
+          if (sender.findIndex(instance.context.epoch.snapshot()) >= 0) {
+            routeMessage(instance, sender.nodeId(), message);
+          }
+        });
   }
 
   private void routeCurrentMessage(EpochInstance instance, int senderIndex, Message message) {

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Sender;
 import coop.cirrane.consensus.safety.SafetyFixture;
 import coop.cirrane.core.codec.Digest;
 import java.util.List;
@@ -16,10 +17,12 @@ class EarlyMessagesTest {
 
   @Test
   void limitsEachPeerInBytesAndInCount() {
-    earlyMessages.add("oversized", createProposal(EarlyMessages.MAX_BYTES_PER_PEER));
+    earlyMessages.add(
+        new Sender("oversized", Digest.ZERO), createProposal(EarlyMessages.MAX_BYTES_PER_PEER));
     for (int index = 0; index < 40; index++) {
-      earlyMessages.add("large", createProposal(EarlyMessages.MAX_BYTES_PER_PEER / 3));
-      earlyMessages.add("small", createProposal(0));
+      earlyMessages.add(
+          new Sender("large", Digest.ZERO), createProposal(EarlyMessages.MAX_BYTES_PER_PEER / 3));
+      earlyMessages.add(new Sender("small", Digest.ZERO), createProposal(0));
     }
 
     Multiset<String> senders = drainSenders();
@@ -34,9 +37,9 @@ class EarlyMessagesTest {
     int overheadBytes = createProposal(1 << 19).encode().length - (1 << 19);
     Message filler = createProposal(EarlyMessages.MAX_BYTES_PER_PEER - overheadBytes);
     for (int index = 0; index < 20; index++) {
-      earlyMessages.add("faulty-" + index, filler);
+      earlyMessages.add(new Sender("faulty-" + index, Digest.ZERO), filler);
     }
-    earlyMessages.add("honest", createProposal(1_000));
+    earlyMessages.add(new Sender("honest", Digest.ZERO), createProposal(1_000));
 
     Multiset<String> senders = drainSenders();
     assertEquals(1, senders.count("honest"));
@@ -50,7 +53,7 @@ class EarlyMessagesTest {
 
   private Multiset<String> drainSenders() {
     Multiset<String> senders = HashMultiset.create();
-    earlyMessages.drain((peerId, _) -> senders.add(peerId));
+    earlyMessages.drain((sender, _) -> senders.add(sender.nodeId()));
     return senders;
   }
 }

@@ -1,6 +1,7 @@
 package coop.cirrane.consensus.evidence;
 
 import coop.cirrane.consensus.host.EpochContext;
+import coop.cirrane.consensus.protocol.Sender;
 import coop.cirrane.consensus.records.RecordSender;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.vote.EpochView;
@@ -33,10 +34,20 @@ public record CurrentEpoch(
     return nodeIndex < 0 || context.isIgnored(nodeIndex);
   }
 
-  void ignoreNode(String nodeId, String cause) {
-    if (!isIgnored(nodeId)) {
-      context.ignoreNode(getNodeIndex(nodeId), cause);
+  /** Returns true also for a sender whose key is retired. */
+  boolean isIgnored(Sender sender) {
+    return sender.findIndex(context.epoch.snapshot()) < 0 || isIgnored(sender.nodeId());
+  }
+
+  void ignoreNode(Sender sender, String cause) {
+    if (!isIgnored(sender)) {
+      context.ignoreNode(getNodeIndex(sender.nodeId()), cause);
     }
+  }
+
+  /** Requires a node of the snapshot. */
+  Sender getSender(String nodeId) {
+    return Sender.of(context.epoch.snapshot(), nodeId);
   }
 
   /**

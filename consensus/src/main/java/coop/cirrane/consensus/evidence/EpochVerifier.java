@@ -31,7 +31,7 @@ final class EpochVerifier {
   long closingWindow = -1;
 
   interface Listener {
-    void onVerified(String signerId, boolean isValid);
+    void onVerified(long epochNumber, int signerIndex, boolean isValid);
 
     void onEvidence(Evidence evidence);
   }
@@ -66,13 +66,17 @@ final class EpochVerifier {
 
   /** Returns a vote that its signer has sent in its encodable form, if the signature is valid. */
   Optional<OfVote> verifyDirectVote(int signerIndex, Statement statement, BlsSignature signature) {
-    Optional<OfVote> verified =
-        scheme
-            .aggregate(List.of(signature))
-            .map(compressed -> createVote(signerIndex, statement, compressed))
-            .filter(vote -> vote.verify(scheme, epoch));
-    listener.onVerified(getNodeId(signerIndex), verified.isPresent());
+    Optional<OfVote> verified = createVoteIfValid(signerIndex, statement, signature);
+    listener.onVerified(epoch.number(), signerIndex, verified.isPresent());
     return verified;
+  }
+
+  /** Like {@link #verifyDirectVote}, but blames nobody for an invalid signature. */
+  Optional<OfVote> createVoteIfValid(int signerIndex, Statement statement, BlsSignature signature) {
+    return scheme
+        .aggregate(List.of(signature))
+        .map(compressed -> createVote(signerIndex, statement, compressed))
+        .filter(vote -> vote.verify(scheme, epoch));
   }
 
   /** Returns whether two conflicting votes, if they are valid, name an offender that is new. */

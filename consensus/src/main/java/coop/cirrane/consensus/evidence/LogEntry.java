@@ -3,6 +3,7 @@ package coop.cirrane.consensus.evidence;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Sender;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.codec.ByteReader;
@@ -46,7 +47,7 @@ sealed interface LogEntry extends Encodable {
   }
 
   private static Optional<LogEntry> read(ByteReader reader) {
-    int tag = reader.readTag(12);
+    int tag = reader.readTag(13);
     long epoch = reader.readLong();
     return Optional.ofNullable(
         switch (tag) {
@@ -59,7 +60,7 @@ sealed interface LogEntry extends Encodable {
           case 1 -> new VerifiedVote(epoch, OfVote.read(reader));
           case 2 -> new Commit(epoch, reader.readLong(), Digest.read(reader), reader.readBoolean());
           case 4 -> new PendingEvidence(Evidence.read(reader));
-          case 8 -> new DeferredVote(readNodeId(reader), readVote(epoch, reader));
+          case 8 -> new DeferredVote(readSenderWithoutKey(reader), readVote(epoch, reader));
           case 9 -> new ForwardedVote(epoch, OfVote.read(reader));
           case 10 ->
               new StoredRecord(
@@ -68,6 +69,9 @@ sealed interface LogEntry extends Encodable {
                   new EpochRecord(epoch, RangeRecord.read(reader)),
                   reader.readBoolean());
           case 11 -> new ReleasedRecord(epoch);
+          case 12 ->
+              new DeferredVote(
+                  new Sender(readNodeId(reader), Digest.read(reader)), readVote(epoch, reader));
           default -> readReleasedFormat(tag, reader);
         });
   }
@@ -81,14 +85,19 @@ sealed interface LogEntry extends Encodable {
       case 6 -> reader.skipFixed(Digest.LENGTH);
       case 7 -> reader.skipFixed(1 + Long.BYTES);
       default -> {
-        String senderId = readNodeId(reader);
+        Sender sender = readSenderWithoutKey(reader);
         ByteReader message = new ByteReader(reader.readBytes(Message.MAX_BYTE_COUNT));
         if (message.readByte() == 2) {
-          return new DeferredVote(senderId, readVote(message.readLong(), message));
+          return new DeferredVote(sender, readVote(message.readLong(), message));
         }
       }
     }
     return null;
+  }
+
+  /** Releases up to 0.4.0 stored no key, so no snapshot has this sender. */
+  private static Sender readSenderWithoutKey(ByteReader reader) {
+    return new Sender(readNodeId(reader), Digest.ZERO);
   }
 
   private static String readNodeId(ByteReader reader) {
@@ -156,11 +165,14 @@ sealed interface LogEntry extends Encodable {
   }
 
   /** A vote that waits for its epoch, or for the read of its window. */
-  record DeferredVote(String senderId, Message.Vote vote) implements LogEntry {
+  record DeferredVote(Sender sender, Message.Vote vote) implements LogEntry {
     @Override
     public void write(ByteWriter writer) {
-      writer.writeByte(8).writeLong(vote.epoch()).writeString(senderId).write(vote.statement());
-      writer.writeFixed(vote.signature().toBytes());
+      writer.writeByte(12).writeLong(vote.epoch()).writeString(sender.nodeId());
+      writer
+          .write(sender.tlsKeyHash())
+          .write(vote.statement())
+          .writeFixed(vote.signature().toBytes());
     }
   }
 

@@ -8,6 +8,7 @@ import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.mempool.Outbox;
 import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Sender;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.evidence.Evidence;
@@ -84,8 +85,8 @@ public final class OffenseDetector {
           when evidence.epoch() <= getCurrent().getNumber() ->
           outbox.addOwnEvidence(evidence);
       case LogEntry.WindowEntry _, LogEntry.PendingEvidence _ -> laterEntries.add(entry);
-      case LogEntry.DeferredVote(String senderId, Message.Vote vote) ->
-          receiver.deferMessage(senderId, vote);
+      case LogEntry.DeferredVote(Sender sender, Message.Vote vote) ->
+          receiver.deferMessage(sender, vote);
       case LogEntry.ForwardedVote vote -> forwarder.keepVote(vote);
       case LogEntry.StoredRecord record -> records.restoreEntry(record);
       case LogEntry.ReleasedRecord record -> records.restoreEntry(record);
@@ -104,8 +105,9 @@ public final class OffenseDetector {
       return;
     }
     switch (message) {
-      case Message.Vote vote -> receiver.onVote(peerId, vote);
-      case Message.ForwardedVotes forwarded -> receiver.onForwardedVotes(peerId, forwarded);
+      case Message.Vote vote -> receiver.onVote(getCurrent().getSender(peerId), vote);
+      case Message.ForwardedVotes forwarded ->
+          receiver.onForwardedVotes(getCurrent().getSender(peerId), forwarded);
       case Message.Records sent when !peerId.equals(replica.identity().nodeId()) ->
           sent.records().forEach(each -> records.addRecord(peerId, sent.epoch(), each.record()));
       case Message.InputEscalation(long epochNumber, Inputs input)

@@ -7,6 +7,7 @@ import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Sender;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.evidence.SignedClaim.OfVote;
 import coop.cirrane.core.vote.EpochView;
@@ -45,8 +46,8 @@ final class VoteReceiver {
   private final VoteTable table;
   private final VoteForwarder forwarder;
   private final Supplier<CurrentEpoch> getCurrent;
-  private final SequencedMap<String, List<Deferred>> deferredBySender = new LinkedHashMap<>();
-  private final Multiset<String> operationsBySender = HashMultiset.create();
+  private final SequencedMap<Sender, List<Deferred>> deferredBySender = new LinkedHashMap<>();
+  private final Multiset<Sender> operationsBySender = HashMultiset.create();
   private long endCheckCount = MAX_CHECK_COUNT;
   private int readCount;
   private int nullifyCheckCount;
@@ -68,69 +69,76 @@ final class VoteReceiver {
     this.getCurrent = getCurrent;
   }
 
-  void onVote(String senderId, Message.Vote vote) {
+  void onVote(Sender sender, Message.Vote vote) {
     if (vote.statement().kind() != VoteKind.PROPOSE
-        && !tryAddVote(senderId, vote)
-        && deferMessage(senderId, vote)) {
-      log.addEntry(new LogEntry.DeferredVote(senderId, vote), true);
+        && !tryAddVote(sender, vote)
+        && deferMessage(sender, vote)) {
+      log.addEntry(new LogEntry.DeferredVote(sender, vote), true);
     }
   }
 
-  void onForwardedVotes(String senderId, Message.ForwardedVotes message) {
+  void onForwardedVotes(Sender sender, Message.ForwardedVotes message) {
     for (OfVote vote : message.votes()) {
-      if (!tryAddForwardedVote(senderId, message.epoch(), vote)) {
-        deferMessage(senderId, new Message.ForwardedVotes(message.epoch(), List.of(vote)));
+      if (!tryAddForwardedVote(sender, message.epoch(), vote)) {
+        deferMessage(sender, new Message.ForwardedVotes(message.epoch(), List.of(vote)));
       }
     }
   }
 
   /** Returns false if the sender's queue is full. */
   @CanIgnoreReturnValue
-  boolean deferMessage(String senderId, Message message) {
-    List<Deferred> queue = deferredBySender.computeIfAbsent(senderId, _ -> new ArrayList<>());
+  boolean deferMessage(Sender sender, Message message) {
+    List<Deferred> queue = deferredBySender.computeIfAbsent(sender, _ -> new ArrayList<>());
     return queue.size() < MAX_DEFERRED_COUNT_PER_SENDER
         && queue.add(new Deferred(message, clock.getTimeMs()));
   }
 
   /** Returns false if the vote must wait. */
-  private boolean tryAddVote(String senderId, Message.Vote vote) {
-    VoteWindow window = findWindow(senderId, new EpochView(vote.epoch(), vote.statement().view()));
+  private boolean tryAddVote(Sender sender, Message.Vote vote) {
+    VoteWindow window = findWindow(sender, new EpochView(vote.epoch(), vote.statement().view()));
     if (window == null) {
       return false;
     }
-    int signerIndex = window.verifier.epoch.snapshot().indexOf(senderId);
-    if (signerIndex >= 0) {
-      OfVote held = window.verifier.createVote(signerIndex, vote.statement(), vote.signature());
+    EpochVerifier verifier = window.verifier;
+    int signerIndex = verifier.epoch.snapshot().indexOf(sender.nodeId());
+    if (signerIndex >= 0 && sender.findIndex(getCurrent.get().context().epoch.snapshot()) >= 0) {
+      OfVote held = verifier.createVote(signerIndex, vote.statement(), vote.signature());
       table.addVote(window, signerIndex, held, true);
+    } else if (signerIndex >= 0) {
+      // The table would blame the current holder of the ID for an invalid signature.
+      table.checkCount++;
+      verifier
+          .createVoteIfValid(signerIndex, vote.statement(), vote.signature())
+          .ifPresent(verified -> table.addVote(window, signerIndex, verified, true));
     }
     table.removeIfUnused(window);
     return true;
   }
 
   /** Returns false if the vote must wait. */
-  private boolean tryAddForwardedVote(String senderId, long epochNumber, OfVote vote) {
-    VoteWindow window = findWindow(senderId, new EpochView(epochNumber, vote.statement().view()));
+  private boolean tryAddForwardedVote(Sender sender, long epochNumber, OfVote vote) {
+    VoteWindow window = findWindow(sender, new EpochView(epochNumber, vote.statement().view()));
     if (window == null) {
       return false;
     }
-    boolean isHandled = tryCheckVote(senderId, window, vote);
+    boolean isHandled = tryCheckVote(sender, window, vote);
     table.removeIfUnused(window);
     return isHandled;
   }
 
   /** Returns false if the vote must wait. A sender that is ignored can still incriminate itself. */
-  private boolean tryCheckVote(String senderId, VoteWindow window, OfVote vote) {
+  private boolean tryCheckVote(Sender sender, VoteWindow window, OfVote vote) {
     Statement statement = vote.statement();
     CurrentEpoch current = getCurrent.get();
     Epoch epoch = window.verifier.epoch;
     if (!vote.attestation().fitsNodeCount(epoch.snapshot().nodeCount())
         || vote.attestation().streamSigners().count() != 1) {
-      current.ignoreNode(senderId, "a forwarded vote does not have one signer");
+      current.ignoreNode(sender, "a forwarded vote does not have one signer");
       return true;
     }
     int signerIndex = EpochVerifier.getSignerIndex(vote);
-    boolean isOwn = window.verifier.getNodeId(signerIndex).equals(senderId);
-    if ((!isOwn && current.isIgnored(senderId))
+    boolean isOwn = window.verifier.getNodeId(signerIndex).equals(sender.nodeId());
+    if ((!isOwn && current.isIgnored(sender))
         || window
             .findVote(signerIndex, statement)
             .filter(held -> EpochVerifier.findUnverifiedSignature(held).isEmpty())
@@ -143,31 +151,31 @@ final class VoteReceiver {
         return true;
       }
       boolean isNullify = statement.kind() == VoteKind.NULLIFY;
-      if (!hasBudget(senderId) || (isNullify && nullifyCheckCount++ >= MAX_NULLIFY_CHECK_COUNT)) {
+      if (!hasBudget(sender) || (isNullify && nullifyCheckCount++ >= MAX_NULLIFY_CHECK_COUNT)) {
         return isNullify || !isAggregator;
       }
     }
-    operationsBySender.add(senderId);
+    operationsBySender.add(sender);
     table.checkCount++;
     // Two nodes that drop a vote would otherwise forward it to each other without end.
     boolean mayBeRepeat = !isOwn && (window.wasReduced || table.isEarly(window));
     if (!vote.verify(replica.scheme(), epoch)) {
-      current.ignoreNode(senderId, "invalid signature on a forwarded vote");
+      current.ignoreNode(sender, "invalid signature on a forwarded vote");
     } else if (table.addVote(window, signerIndex, vote, !mayBeRepeat)
         && isAggregator
-        && !(mayBeRepeat && current.isAggregator(current.getNodeIndex(senderId)))) {
+        && !(mayBeRepeat && current.isAggregator(current.getNodeIndex(sender.nodeId())))) {
       forwarder.addBroadcast(epoch.number(), vote);
     }
     return true;
   }
 
-  private boolean hasBudget(String senderId) {
-    return operationsBySender.count(senderId) < MAX_OPERATIONS_PER_SENDER
+  private boolean hasBudget(Sender sender) {
+    return operationsBySender.count(sender) < MAX_OPERATIONS_PER_SENDER
         && table.checkCount < endCheckCount;
   }
 
   /** Returns null if the window's epoch has not started, or if a read must wait. */
-  private @Nullable VoteWindow findWindow(String senderId, EpochView view) {
+  private @Nullable VoteWindow findWindow(Sender sender, EpochView view) {
     VoteWindow window = table.findWindow(view);
     CurrentEpoch current = getCurrent.get();
     if (window != null || view.epoch() > current.getNumber()) {
@@ -176,12 +184,12 @@ final class VoteReceiver {
     if (!current.isActive(view)) {
       boolean needsSearch = table.isBelowFloor(view);
       if (readCount >= MAX_READ_COUNT
-          || !hasBudget(senderId)
+          || !hasBudget(sender)
           || (needsSearch && (isSearching || hasSearched))) {
         return null;
       }
       readCount++;
-      operationsBySender.add(senderId);
+      operationsBySender.add(sender);
       if (needsSearch) {
         searchFinalizations(view);
       }
@@ -212,16 +220,16 @@ final class VoteReceiver {
     readCount = 0;
     nullifyCheckCount = 0;
     hasSearched = false;
-    for (String senderId : List.copyOf(deferredBySender.keySet())) {
-      List<Deferred> queue = requireNonNull(deferredBySender.get(senderId));
-      if (queue.removeIf(deferred -> tryFinish(senderId, deferred))) {
-        deferredBySender.putLast(senderId, queue);
+    for (Sender sender : List.copyOf(deferredBySender.keySet())) {
+      List<Deferred> queue = requireNonNull(deferredBySender.get(sender));
+      if (queue.removeIf(deferred -> tryFinish(sender, deferred))) {
+        deferredBySender.putLast(sender, queue);
       }
     }
     deferredBySender.values().removeIf(List::isEmpty);
   }
 
-  private boolean tryFinish(String senderId, Deferred deferred) {
+  private boolean tryFinish(Sender sender, Deferred deferred) {
     CurrentEpoch current = getCurrent.get();
     Message message = deferred.message;
     if (message.epoch() > current.getNumber()) {
@@ -234,17 +242,17 @@ final class VoteReceiver {
     }
     return message instanceof Message.ForwardedVotes forwarded
         ? clock.hasExpired(deferred.retentionStartMs)
-            || tryAddForwardedVote(senderId, message.epoch(), forwarded.votes().getFirst())
-        : tryAddVote(senderId, (Message.Vote) message);
+            || tryAddForwardedVote(sender, message.epoch(), forwarded.votes().getFirst())
+        : tryAddVote(sender, (Message.Vote) message);
   }
 
   Stream<LogEntry> streamCarriedEntries() {
     List<LogEntry> entries = new ArrayList<>();
     deferredBySender.forEach(
-        (senderId, queue) -> {
+        (sender, queue) -> {
           for (Deferred deferred : queue) {
             if (deferred.message instanceof Message.Vote vote) {
-              entries.add(new LogEntry.DeferredVote(senderId, vote));
+              entries.add(new LogEntry.DeferredVote(sender, vote));
             }
           }
         });

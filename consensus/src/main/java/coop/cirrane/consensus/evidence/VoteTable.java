@@ -85,12 +85,15 @@ final class VoteTable implements EpochVerifier.Listener {
     archive = replica.ledger().getVoteArchive();
   }
 
-  /** An ignored node's earlier votes still count against it. */
+  /**
+   * An ignored node's earlier votes still count against it. An invalid vote of a closed epoch can
+   * be from any key that its signer's ID has had since.
+   */
   @Override
-  public void onVerified(String signerId, boolean isValid) {
+  public void onVerified(long epochNumber, int signerIndex, boolean isValid) {
     checkCount++;
-    if (!isValid) {
-      getCurrent.get().ignoreNode(signerId, "invalid signature on a held vote");
+    if (!isValid && epochNumber == getCurrent.get().getNumber()) {
+      getCurrent.get().context().ignoreNode(signerIndex, "invalid signature on a held vote");
     }
   }
 

@@ -4,9 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Sender;
 import coop.cirrane.core.ballot.BallotSet;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.DecodingException;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.RandomValues;
 import coop.cirrane.core.evidence.EpochRecord;
 import coop.cirrane.core.evidence.SignedClaim.OfVote;
@@ -39,7 +41,8 @@ class LogEntryTest {
             new LogEntry.Commit(3, 4, values.nextDigest(), seed % 2 == 0),
             new LogEntry.PendingEvidence(values.nextEvidence()),
             new LogEntry.DeferredVote(
-                "node-1", new Message.Vote(5, statement, createSignature(values))),
+                new Sender("node-1", values.nextDigest()),
+                new Message.Vote(5, statement, createSignature(values))),
             new LogEntry.ForwardedVote(6, vote),
             new LogEntry.StoredRecord(
                 7,
@@ -84,7 +87,20 @@ class LogEntryTest {
     chunk.write(held);
 
     assertEquals(
-        List.of(new LogEntry.DeferredVote("node-1", vote), held),
+        List.of(new LogEntry.DeferredVote(new Sender("node-1", Digest.ZERO), vote), held),
+        LogEntry.decodeAll(chunk.toBytes()));
+  }
+
+  @Test
+  void aDeferredVoteOfRelease040HasNoSenderKey() {
+    RandomValues values = new RandomValues(new Random(1));
+    Message.Vote vote = new Message.Vote(3, Statement.createNullify(7), createSignature(values));
+    ByteWriter chunk = new ByteWriter().writeByte(1).writeCount(1);
+    chunk.writeByte(8).writeLong(3).writeString("node-1").write(vote.statement());
+    chunk.writeFixed(vote.signature().toBytes());
+
+    assertEquals(
+        List.of(new LogEntry.DeferredVote(new Sender("node-1", Digest.ZERO), vote)),
         LogEntry.decodeAll(chunk.toBytes()));
   }
 }

@@ -26,7 +26,7 @@ class VoteWindowTest implements EpochVerifier.Listener {
   private int checkCount;
 
   @Override
-  public void onVerified(String signerId, boolean isValid) {
+  public void onVerified(long epochNumber, int signerIndex, boolean isValid) {
     checkCount++;
   }
 
