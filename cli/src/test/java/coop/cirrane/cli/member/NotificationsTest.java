@@ -1,10 +1,12 @@
 package coop.cirrane.cli.member;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
+import com.google.common.reflect.Reflection;
 import com.sun.net.httpserver.HttpServer;
 import coop.cirrane.cli.CommandResult;
 import coop.cirrane.client.CirraneClient;
@@ -16,6 +18,7 @@ import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.node.CirraneNode;
 import coop.cirrane.node.TestSupport;
 import coop.cirrane.node.api.ApiCluster;
@@ -33,11 +36,14 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -273,11 +279,9 @@ class NotificationsTest {
     assertEquals(400, cluster.get(0, "/v1/members/nobody/awaiting").statusCode());
   }
 
-  @Test
-  void aWebhookGetsEveryEventDespiteItsFailuresAndARestartOfTheNode() throws IOException {
-    List<Notification> received = new CopyOnWriteArrayList<>();
-    AtomicInteger status = new AtomicInteger(500);
-    AtomicInteger requestCount = new AtomicInteger();
+  private static HttpServer startReceiver(
+      List<Notification> received, AtomicInteger status, AtomicInteger requestCount)
+      throws IOException {
     HttpServer server =
         HttpServer.create(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -298,6 +302,106 @@ class NotificationsTest {
               }
             });
     server.start();
+    return server;
+  }
+
+  private static boolean isPosterFailing(int nodeIndex) {
+    return cluster
+        .get(nodeIndex, "/metrics")
+        .body()
+        .contains("cirrane_policy_notifications_failing 1");
+  }
+
+  @Test
+  void aNodeThatStartsWithoutAQuorumPostsAllLaterEventsAndNoStaleDeadline() throws IOException {
+    List<Notification> received = new CopyOnWriteArrayList<>();
+    HttpServer server = startReceiver(received, new AtomicInteger(204), new AtomicInteger());
+    Path policyFile = cluster.getNode(3).getConfig().policy().file();
+    String policy = Files.readString(policyFile);
+    try {
+      IntStream.of(0, 1, 3).forEach(cluster::stopNode);
+      Files.writeString(
+          policyFile,
+          policy
+              + "notifications: {url: 'http://localhost:%d/', key_prefix: open/e/, deadline_warning_ms: %d}\n"
+                  .formatted(server.getAddress().getPort(), HOUR_MS));
+      cluster.launchNodes(3);
+      TestSupport.waitUntil("the poster has failed its barrier", () -> isPosterFailing(3));
+      cluster.stopNode(3);
+      cluster.startNodes(0, 1);
+      SignedProposal proposal = openProposal(ProposalType.DISPATCH_RULE, "open/e/1", 2 * HOUR_MS);
+      cluster.startNodes(3);
+      openProposal(ProposalType.DISPATCH_RULE, "open/e/2", 9 * HOUR_MS);
+      TestSupport.waitUntil(
+          "the second opening has arrived", () -> listEvents(received).contains("opened open/e/2"));
+      assertEquals(List.of("opened open/e/1", "opened open/e/2"), listEvents(received));
+
+      cluster.stopNode(3);
+      withdrawProposal(proposal);
+      IntStream.of(0, 1, 2, 4).forEach(cluster::stopNode);
+      Files.writeString(
+          policyFile,
+          Files.readString(policyFile).replace(": " + HOUR_MS + "}", ": " + 3 * HOUR_MS + "}"));
+      cluster.launchNodes(3);
+      TestSupport.waitUntil(
+          "the poster has posted the deadline, or has failed its barrier",
+          () -> listEvents(received).contains("deadline open/e/1") || isPosterFailing(3));
+      cluster.startNodes(0, 1, 2, 4);
+      TestSupport.waitUntil(
+          "the outcome has arrived", () -> listEvents(received).contains("outcome open/e/1"));
+      assertFalse(listEvents(received).contains("deadline open/e/1"));
+    } finally {
+      Files.writeString(policyFile, policy);
+      server.stop(0);
+    }
+  }
+
+  @Test
+  void aShorterWarningTimeMovesTheDeadlineEvent() throws InterruptedException {
+    LongFunction<Notification.Selection> selectEvents =
+        warningMs ->
+            new Notification.Selection(Set.of(Event.DEADLINE), Set.of(), "open/f/", warningMs);
+    long nowMs = System.currentTimeMillis();
+    NotificationCursor cursor =
+        readPage(0, selectEvents.apply(7 * 24 * HOUR_MS), createCursor(), nowMs).nextCursor();
+    openProposal(ProposalType.DISPATCH_RULE, "open/f/1", 72 * HOUR_MS);
+
+    Notification.Page early = readPage(0, selectEvents.apply(HOUR_MS), cursor, nowMs);
+    assertEquals(List.of(), listEvents(early.notifications()));
+    Notification.Page due =
+        readPage(0, selectEvents.apply(HOUR_MS), early.nextCursor(), nowMs + 72 * HOUR_MS);
+    assertEquals(List.of("deadline open/f/1"), listEvents(due.notifications()));
+  }
+
+  @Test
+  void aMissingOutcomeIndexCausesNoDeadlineEvent() throws InterruptedException {
+    var selection =
+        new Notification.Selection(Set.of(Event.DEADLINE), Set.of(), "open/g/", HOUR_MS);
+    NotificationCursor cursor =
+        readPage(0, selection, createCursor(), System.currentTimeMillis()).nextCursor();
+    withdrawProposal(openProposal(ProposalType.DISPATCH_RULE, "open/g/1", HOUR_MS / 2));
+    openProposal(ProposalType.DISPATCH_RULE, "open/g/2", HOUR_MS / 2);
+    CirraneNode node = cluster.getNode(0);
+    LedgerArchive backfillingArchive =
+        Reflection.newProxy(
+            LedgerArchive.class,
+            (_, method, arguments) ->
+                method.getName().equals("findDecisionIndex")
+                    ? OptionalLong.empty()
+                    : method.invoke(node.getArchive(), arguments));
+
+    Notification.Page page =
+        new NotificationReader(backfillingArchive, node.getApi().getGateway(), selection, cursor)
+            .readPage(QueryRunner.DIRECT, System.currentTimeMillis());
+    assertEquals(List.of("deadline open/g/2"), listEvents(page.notifications()));
+  }
+
+  @Test
+  void aWebhookGetsEveryEventDespiteItsFailuresAndARestartOfTheNode() throws IOException {
+    List<Notification> received = new CopyOnWriteArrayList<>();
+    AtomicInteger status = new AtomicInteger(500);
+    AtomicInteger requestCount = new AtomicInteger();
+    HttpServer server = startReceiver(received, status, requestCount);
     try {
       NodeConfig config = cluster.getNode(4).getConfig();
       Files.writeString(
@@ -309,10 +413,7 @@ class NotificationsTest {
           "the node has a cursor",
           () -> Files.exists(config.dataDirectory().resolve("notification-cursor")));
       SignedProposal first = openProposal(ProposalType.DISPATCH_RULE, "open/d/1", HOUR_MS);
-      TestSupport.waitUntil(
-          "the failure is reported",
-          () ->
-              cluster.get(4, "/metrics").body().contains("cirrane_policy_notifications_failing 1"));
+      TestSupport.waitUntil("the failure is reported", () -> isPosterFailing(4));
       TestSupport.waitUntil("a request has failed", () -> requestCount.get() > 0);
       cluster.stopNode(4);
       openProposal(ProposalType.DISPATCH_RULE, "open/d/2", HOUR_MS);

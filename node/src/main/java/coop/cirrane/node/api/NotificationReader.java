@@ -13,11 +13,14 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.archive.EntryDetails;
 import coop.cirrane.ledger.archive.EntryFilter;
 import coop.cirrane.ledger.archive.EntryPage;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.node.api.OpenPageScan.Candidate;
 import coop.cirrane.node.api.OpenPageScan.OpenPage;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +30,11 @@ import org.jspecify.annotations.Nullable;
 public final class NotificationReader {
   static final int MAX_EVENT_COUNT = 256;
 
-  private static final int MAX_BLOCK_COUNT = 64;
+  /** One read of the open pages covers these blocks, each of which opens one page. */
+  private static final int MAX_BLOCK_COUNT = OpenPageScan.PAGES_PER_TASK;
+
+  /** Above the difference between the clocks of two ready nodes, which share cursors. */
+  private static final long MAX_CLOCK_DIFFERENCE_MS = 10_000;
 
   /** Of the proposals that a page returns, and of the openings that it reads. */
   private static final int MAX_BYTE_COUNT = 1 << 20;
@@ -71,18 +78,88 @@ public final class NotificationReader {
                 0));
   }
 
-  /** Call it once. {@code nowMs} decides which deadlines are near. */
+  /**
+   * Returns the position before the first block from {@code sinceMs} on. On a node that lacks such
+   * a block, it is the start of the history that the node holds.
+   */
+  public static NotificationCursor createCursor(
+      LedgerArchive archive, LedgerGateway gateway, long sinceMs) {
+    NotificationCursor present = createCursor(gateway);
+    long firstNumber =
+        findSuffixStart(
+            archive,
+            present.openingStep() / 2,
+            number -> {
+              BlockHeader header = archive.getTallies().getOpeningHeader(number);
+              return header.extension().isPresent() && header.timestampMs() >= sinceMs;
+            });
+    long firstIndex =
+        findSuffixStart(
+            archive,
+            present.entryIndex(),
+            index ->
+                archive.readEntries(index, 1).stream()
+                    .allMatch(entry -> entry.timestampMs() >= sinceMs));
+    return new NotificationCursor(2 * firstNumber, firstIndex, 0, 0, 0);
+  }
+
+  /** Searches exponentially from {@code endIndex}, so that it reads only recent blocks. */
+  private static long findSuffixStart(
+      LedgerArchive archive, long endIndex, LongPredicate isInSuffix) {
+    boolean lacksHistory = archive.getFirstHeldIndex() > 0;
+    long startIndex = endIndex;
+    for (long step = 1; step > 0; ) {
+      boolean isMatch;
+      try {
+        isMatch = step <= startIndex && isInSuffix.test(startIndex - step);
+      } catch (HistoryUnavailableException e) {
+        if (!lacksHistory) {
+          throw e;
+        }
+        isMatch = false;
+      }
+      startIndex -= isMatch ? step : 0;
+      step = isMatch ? 2 * step : step / 2;
+    }
+    return startIndex;
+  }
+
+  /**
+   * Like {@link #readPage}, for a caller without a read barrier. A deadline event states that its
+   * proposal is still open, so a page with one is read again after a barrier.
+   */
+  public Notification.Page readConfirmedPage(QueryRunner runner, long nowMs)
+      throws InterruptedException {
+    var confirmingReader = new NotificationReader(archive, gateway, selection, cursor);
+    Notification.Page page = readPage(runner, nowMs);
+    if (page.notifications().stream().noneMatch(item -> item.event() == Event.DEADLINE)) {
+      return page;
+    }
+    gateway.awaitBarrier();
+    return confirmingReader.readPage(runner, nowMs);
+  }
+
+  /** Call it once, after a read barrier. {@code nowMs} decides which deadlines are near. */
   public Notification.Page readPage(QueryRunner runner, long nowMs) throws InterruptedException {
+    long dueMs = nowMs + selection.deadlineWarningMs();
+    if (cursor.warnedDeadlineMs() > dueMs + MAX_CLOCK_DIFFERENCE_MS) {
+      // The cursor was advanced under a longer warning time, or by a clock that was ahead.
+      cursor = cursor.withWarned(dueMs + 1, 0).withNextDeadline(0);
+    }
     BlockHeader head = archive.findLatestHead().map(Head::header).orElse(null);
     if (head != null && head.extension().isPresent()) {
       long endNumber = head.extension().get().firstProposalNumber() + head.batchSize();
       if (cursor.openingStep() < 2 * endNumber) {
-        hasMore = runner.runQuery(() -> addOpenings(endNumber));
+        List<OpenPage> openPages =
+            isSelected(Event.DEADLINE)
+                ? new OpenPageScan(gateway, cursor.openingStep() / 2).readPages()
+                : List.of();
+        hasMore = runner.runQuery(() -> addOpenings(endNumber, openPages));
       }
       if (!isSelected(Event.DEADLINE)) {
         cursor = cursor.withNextDeadline(0);
       } else if (cursor.openingStep() % 2 == 0 && cursor.openingStep() <= 2 * endNumber) {
-        addDeadlines(runner, nowMs + selection.deadlineWarningMs());
+        addDeadlines(runner, dueMs);
       }
       if (cursor.entryIndex() < head.ledgerSize()) {
         hasMore |= runner.runQuery(() -> addOutcomes(head.ledgerSize()));
@@ -111,8 +188,8 @@ public final class NotificationReader {
             entry == null ? null : entry.index()));
   }
 
-  /** Returns whether openings remain. */
-  private boolean addOpenings(long endNumber) {
+  /** Returns whether openings remain. {@code openPages} are the first ones from the cursor on. */
+  private boolean addOpenings(long endNumber, List<OpenPage> openPages) {
     if (!isSelected(Event.OPENED) && !isSelected(Event.DEADLINE)) {
       cursor = cursor.withOpeningStep(2 * endNumber);
     }
@@ -129,18 +206,25 @@ public final class NotificationReader {
                   () -> new IllegalArgumentException("the cursor precedes rules version 4"))
               .firstProposalNumber();
       List<SignedProposal> proposals = archive.getTallies().readProposals(header.height());
+      BitSet openPositions =
+          openPages.stream()
+              .filter(page -> page.layout().firstNumber() == firstNumber)
+              .map(OpenPage::positions)
+              .findFirst()
+              .orElseGet(BitSet::new);
       for (long number = cursor.openingStep() / 2;
           number < firstNumber + proposals.size() && !isFull();
           number++) {
-        SignedProposal proposal = proposals.get((int) (number - firstNumber));
+        int position = (int) (number - firstNumber);
+        SignedProposal proposal = proposals.get(position);
         readByteCount += proposal.byteCount();
-        addOpening(proposal, number);
+        addOpening(proposal, number, openPositions.get(position));
       }
     }
     return false;
   }
 
-  private void addOpening(SignedProposal proposal, long number) {
+  private void addOpening(SignedProposal proposal, long number, boolean isOpen) {
     boolean isMatch = selection.matchesProposal(proposal.proposal());
     if (isMatch && isSelected(Event.OPENED) && cursor.openingStep() == 2 * number) {
       cursor = cursor.withOpeningStep(2 * number + 1);
@@ -153,7 +237,7 @@ public final class NotificationReader {
     }
     if (!cursor.hasWarned(deadlineMs, number)) {
       cursor = cursor.withNextDeadline(Math.min(cursor.nextDeadlineMs(), deadlineMs));
-    } else if (archive.findDecisionIndex(proposal.id()).isEmpty()) {
+    } else if (isOpen) {
       addEvent(Event.DEADLINE, proposal, null);
     }
   }

@@ -56,10 +56,8 @@ record NotificationRoutes(LedgerArchive archive, LedgerGateway gateway, FilterVa
         .orElseGet(() -> NotificationReader.createCursor(gateway));
   }
 
-  private Notification.Page readPage(ApiRequest request, NotificationCursor cursor)
-      throws InterruptedException {
-    return new NotificationReader(archive, gateway, parseSelection(request), cursor)
-        .readPage(QueryRunner.forRequest(gateway, request), System.currentTimeMillis());
+  private NotificationReader createReader(ApiRequest request, NotificationCursor cursor) {
+    return new NotificationReader(archive, gateway, parseSelection(request), cursor);
   }
 
   /**
@@ -73,7 +71,9 @@ record NotificationRoutes(LedgerArchive archive, LedgerGateway gateway, FilterVa
       return ApiResponse.createJson(new Notification.Page(List.of(), cursor, true));
     }
     gateway.awaitBarrier();
-    Notification.Page page = readPage(request, cursor);
+    Notification.Page page =
+        createReader(request, cursor)
+            .readPage(QueryRunner.forRequest(gateway, request), System.currentTimeMillis());
     return gateway.runQuery(request, () -> ApiResponse.createJson(page));
   }
 
@@ -94,7 +94,10 @@ record NotificationRoutes(LedgerArchive archive, LedgerGateway gateway, FilterVa
       throws InterruptedException {
     Stopwatch stopwatch = Stopwatch.createStarted();
     while (true) {
-      Notification.Page page = readPage(request, requireNonNull(cursor.get()));
+      Notification.Page page =
+          createReader(request, requireNonNull(cursor.get()))
+              .readConfirmedPage(
+                  QueryRunner.forRequest(gateway, request), System.currentTimeMillis());
       cursor.set(page.nextCursor());
       if (!page.notifications().isEmpty()) {
         return gateway.runQuery(request, () -> formatEvents(page));

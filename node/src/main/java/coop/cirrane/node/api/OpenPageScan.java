@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * Visits the pages with open proposals in order, a bounded number per task of the replica thread.
  */
 final class OpenPageScan {
-  private static final int PAGES_PER_TASK = 64;
+  static final int PAGES_PER_TASK = 64;
 
   private final LedgerGateway gateway;
   private long nextNumber;

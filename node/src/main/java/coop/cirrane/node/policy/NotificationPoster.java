@@ -30,6 +30,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,10 +42,14 @@ import org.slf4j.LoggerFactory;
  */
 public final class NotificationPoster implements AutoCloseable {
   static final String CURSOR_FILE_NAME = "notification-cursor";
+  private static final String START_TIME_FILE_NAME = "notification-start-time";
 
   private static final Logger LOG = LoggerFactory.getLogger(NotificationPoster.class);
   private static final long POLL_INTERVAL_MS = 1_000;
   private static final long MAX_RETRY_DELAY_MS = 16_000;
+
+  /** How far a leader's clock, which dates the blocks, may be behind this node's. */
+  private static final long MAX_CLOCK_OFFSET_MS = 2_000;
 
   /** A restart reads again what the cursor has passed in this time without an event. */
   private static final long IDLE_SAVE_INTERVAL_MS = 60_000;
@@ -54,6 +59,7 @@ public final class NotificationPoster implements AutoCloseable {
   private final ReplicaGateway gateway;
   private final InstantSource clock;
   private final Path cursorFile;
+  private final Path startTimeFile;
   private final CountDownLatch closed = new CountDownLatch(1);
   private final Thread thread;
   private final Stopwatch timeSinceSave = Stopwatch.createStarted();
@@ -84,6 +90,7 @@ public final class NotificationPoster implements AutoCloseable {
     this.gateway = gateway;
     this.clock = clock;
     cursorFile = node.dataDirectory().resolve(CURSOR_FILE_NAME);
+    startTimeFile = node.dataDirectory().resolve(START_TIME_FILE_NAME);
     thread =
         Thread.ofPlatform()
             .name("notifications")
@@ -128,7 +135,7 @@ public final class NotificationPoster implements AutoCloseable {
     Notification.Page page =
         new NotificationReader(
                 node.archive(), gateway, current.settings.selection(), current.cursor)
-            .readPage(QueryRunner.DIRECT, clock.millis());
+            .readConfirmedPage(QueryRunner.DIRECT, clock.millis());
     if (!page.notifications().isEmpty()) {
       postPage(current, page);
     }
@@ -171,20 +178,36 @@ public final class NotificationPoster implements AutoCloseable {
               new HttpPoster(engine.getEventLoop(), endpoint.url(), endpoint.caFile()),
               cursor);
     } else if (rules.findLoadError().isEmpty()) {
+      Files.deleteIfExists(startTimeFile);
       Files.deleteIfExists(cursorFile);
     }
     return subscription;
   }
 
+  /**
+   * The first cursor needs a read barrier, which fails until the node has caught up. So the time at
+   * which the subscription began is stored first, and the cursor is derived from that time.
+   */
   private NotificationCursor loadCursor() throws IOException {
     if (Files.notExists(cursorFile)) {
-      saveCursor(NotificationReader.createCursor(gateway));
+      if (Files.notExists(startTimeFile)) {
+        DurableFiles.replace(
+            startTimeFile, (clock.millis() + "\n").getBytes(StandardCharsets.UTF_8));
+      }
+      long startTimeMs = readPosition(startTimeFile, Long::parseLong);
+      saveCursor(
+          NotificationReader.createCursor(
+              node.archive(), gateway, startTimeMs - MAX_CLOCK_OFFSET_MS));
     }
+    Files.deleteIfExists(startTimeFile);
+    return readPosition(cursorFile, NotificationCursor::parse);
+  }
+
+  private static <T> T readPosition(Path file, Function<String, T> parse) throws IOException {
     try {
-      return NotificationCursor.parse(Files.readString(cursorFile).strip());
+      return parse.apply(Files.readString(file).strip());
     } catch (IllegalArgumentException e) {
-      throw new IOException(
-          cursorFile + " holds no cursor; delete it to continue from the present", e);
+      throw new IOException(file + " holds no cursor; delete it to continue from the present", e);
     }
   }
 

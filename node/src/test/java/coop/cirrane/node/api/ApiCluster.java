@@ -123,7 +123,7 @@ public final class ApiCluster implements AutoCloseable {
     startNodes(IntStream.range(0, WEIGHTS.length).toArray());
   }
 
-  void launchNodes(int... indexes) throws IOException {
+  public void launchNodes(int... indexes) throws IOException {
     for (int index : indexes) {
       nodesByIndex.put(
           index,
