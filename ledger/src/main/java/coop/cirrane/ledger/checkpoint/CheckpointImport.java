@@ -95,6 +95,7 @@ public final class CheckpointImport {
       StateMachine ledger, CheckpointOffer offer, CheckpointSource source, int maxMemoryKeyCount)
       throws CheckpointException {
 
+    HistoryBackfill.deleteStateIfComplete(ledger.getContext().store);
     new CheckpointImport(
             ledger.getContext(), source, offer.head().header().stateHash(), maxMemoryKeyCount)
         .install(ledger.getFinalizedState(), offer);

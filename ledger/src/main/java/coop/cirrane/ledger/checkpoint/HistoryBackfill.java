@@ -12,6 +12,7 @@ import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.execution.StateMachine;
 import coop.cirrane.ledger.state.StateContext;
+import coop.cirrane.ledger.state.Tip;
 import coop.cirrane.ledger.table.Namespaces;
 import coop.cirrane.ledger.table.StateTable;
 import java.util.List;
@@ -44,12 +45,13 @@ public final class HistoryBackfill {
   public static Optional<HistoryBackfill> open(
       StateMachine ledger, BiConsumer<ExecutedBlock, Optional<Head>> storeBlock) {
     StateContext active = ledger.getContext();
+    deleteStateIfComplete(active.store);
     Namespaces namespaces = Namespaces.read(active.store);
     if (namespaces.backfill() == 0) {
       return Optional.empty();
     }
     StateTable table = new StateTable(active.store, namespaces.backfill());
-    HistoryBackfill backfill =
+    return Optional.of(
         new HistoryBackfill(
             new StateMachine(
                 new StateContext(
@@ -60,9 +62,7 @@ public final class HistoryBackfill {
                     table,
                     storeBlock)),
             namespaces.backfillEndHeight(),
-            ledger.getFinalizedState());
-    backfill.deleteStateIfComplete();
-    return Optional.of(backfill).filter(_ -> !backfill.isComplete());
+            ledger.getFinalizedState()));
   }
 
   /** Returns the last block of the restored history. Thread-safe. */
@@ -144,7 +144,7 @@ public final class HistoryBackfill {
     if (ancestors.findHash(getHeight() + 1).isEmpty()) {
       ancestors.loadAnchorAbove(getHeight());
     }
-    deleteStateIfComplete();
+    deleteStateIfComplete(replay.getContext().store);
     return true;
   }
 
@@ -154,10 +154,17 @@ public final class HistoryBackfill {
             .orElse(!block.header().closesEpoch());
   }
 
-  private void deleteStateIfComplete() {
-    if (isComplete()) {
-      LedgerStore store = replay.getContext().store;
-      store.writeState(Namespaces.read(store).endBackfill());
+  /**
+   * A crash can undo this write after the last block is durable, so it must be repeated before any
+   * decision that depends on whether a backfill exists.
+   */
+  static void deleteStateIfComplete(LedgerStore store) {
+    Namespaces namespaces = Namespaces.read(store);
+    if (namespaces.backfill() != 0
+        && Tip.find(new StateTable(store, namespaces.backfill()))
+            .filter(tip -> tip.header().height() >= namespaces.backfillEndHeight())
+            .isPresent()) {
+      store.writeState(namespaces.endBackfill());
     }
   }
 }

@@ -180,11 +180,13 @@ public final class DiskLedgerStore implements LedgerStore {
   }
 
   /**
-   * Stores the block after {@link #getContiguousHeight}. Ignores a block that is stored already.
+   * Stores the block after {@link #getContiguousHeight}. Of a block that is stored already, it
+   * writes only the state changes: earlier releases could leave the backfill's state below the gap.
    */
   public synchronized void backfill(ExecutedBlock executed, Optional<Head> head) {
     ArchivedBlock archived = ArchivedBlock.create(executed, head);
     if (archived.height() <= getContiguousHeight()) {
+      writeState(executed.stateChanges());
       return;
     }
     checkArgument(

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Locates entries, batches and Merkle nodes for one request. Not thread-safe. */
 final class EntryReader implements MerkleNodeSource {
   private final DiskLedgerStore store;
+  private final Manifest firstManifest;
   private @Nullable ArchivedBlock entryBlock;
   private EntryPrefix entryPrefix = EntryPrefix.EMPTY;
   private @Nullable ArchivedBlock openingBlock;
@@ -31,6 +32,7 @@ final class EntryReader implements MerkleNodeSource {
 
   EntryReader(DiskLedgerStore store) {
     this.store = store;
+    firstManifest = store.getManifest();
   }
 
   ArchivedBlock getBlock(long height) {
@@ -60,7 +62,7 @@ final class EntryReader implements MerkleNodeSource {
   }
 
   private long searchHeightOfEntry(long ledgerIndex) {
-    checkHeld(ledgerIndex, ledgerIndex + 1);
+    checkHeld(store.getManifest(), ledgerIndex, ledgerIndex + 1);
     long[] height = {0};
     store
         .getIndex()
@@ -104,8 +106,16 @@ final class EntryReader implements MerkleNodeSource {
     return archived;
   }
 
+  /**
+   * Throws unless the entries have been held ever since this reader was created, so that a lookup
+   * in between cannot have missed one. A backfill adds entries, and pruning removes them.
+   */
   void checkHeld(long fromIndex, long toIndex) {
-    Manifest manifest = store.getManifest();
+    checkHeld(firstManifest, fromIndex, toIndex);
+    checkHeld(store.getManifest(), fromIndex, toIndex);
+  }
+
+  private static void checkHeld(Manifest manifest, long fromIndex, long toIndex) {
     if (!manifest.holdsEntries(fromIndex, toIndex)) {
       throw new HistoryUnavailableException(
           "this node holds the entries from "

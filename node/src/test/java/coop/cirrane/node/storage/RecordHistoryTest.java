@@ -225,8 +225,13 @@ class RecordHistoryTest {
   }
 
   private static void backfill(LedgerStore source, LedgerStorage storage, long lastHeight) {
-    HistoryBackfill backfill =
-        HistoryBackfill.open(storage.getLedger(), storage.getStore()::backfill).orElseThrow();
+    backfill(
+        source,
+        HistoryBackfill.open(storage.getLedger(), storage.getStore()::backfill).orElseThrow(),
+        lastHeight);
+  }
+
+  static void backfill(LedgerStore source, HistoryBackfill backfill, long lastHeight) {
     while (!backfill.isComplete() && backfill.getHeight() < lastHeight) {
       while (backfill.countMissingHeaders() > 0) {
         Block block = source.findBlock(backfill.getNextHeaderHeight()).orElseThrow();
