@@ -132,7 +132,8 @@ class BucketCommandsTest {
             directory.resolve("receipt.json"))
         .assertExitCode(ExitCode.SUCCESS);
 
-    Path object = server.getObjectDirectory("backup").resolve(SegmentFile.formatName(1));
+    Path object =
+        server.getObjectDirectory("backup").resolve("0000000000000001-0000000000000045.seg");
     byte[] bytes = Files.readAllBytes(object);
     bytes[bytes.length / 2] ^= 1;
     Files.write(object, bytes);

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static coop.cirrane.core.receipt.VerificationException.check;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.io.MoreFiles;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.receipt.VerificationException;
@@ -19,6 +18,7 @@ import coop.cirrane.node.storage.segment.SegmentReference;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -28,10 +28,17 @@ import java.util.Optional;
 /**
  * Extends a directory of segment files: a backup or an exported archive. It holds blocks only,
  * never a signing journal. The last file grows as a copy in a staging directory and replaces its
- * original once it is sealed, so the archive is readable during a write and after a crash.
+ * original once it is sealed, so the archive is readable during a write and after a crash. In a
+ * bucket, which has no lock, the longer version is a new object instead.
  */
 public final class ArchiveWriter implements Closeable {
   public static final String STAGING_DIRECTORY = "staging.tmp";
+
+  /**
+   * An extended object stays in its bucket, so this bounds the redundant bytes of each run. It also
+   * keeps frequent runs from splitting the ledger into small objects.
+   */
+  private static final int MAX_EXTENDED_OBJECT_BYTES = 1 << 20;
 
   private final SegmentSource target;
 
@@ -46,6 +53,7 @@ public final class ArchiveWriter implements Closeable {
   private final SegmentLog.Appender appender;
   private final Digest ledgerId;
   private Digest lastHash;
+  private long publishedEndHeight;
 
   /** A failed write can leave a partial frame in the staged file. */
   private boolean hasIncompleteWrite;
@@ -79,20 +87,18 @@ public final class ArchiveWriter implements Closeable {
       Path staging = directory.resolve(STAGING_DIRECTORY);
       LedgerStorage.deleteDirectory(staging);
       Files.createDirectory(staging);
-      long lastFileHeight = 1;
+      long stagedHeight = 1;
       long endHeight = 1;
       try (SegmentListing listing = new SegmentListing(target)) {
         if (!listing.firstHeights.isEmpty()) {
-          lastFileHeight = listing.firstHeights.last();
+          long lastFileHeight = listing.firstHeights.last();
           endHeight = checkLastFile(target, lastFileHeight);
-          Files.copy(
-              listing.fetchFile(lastFileHeight),
-              staging.resolve(SegmentFile.formatName(lastFileHeight)),
-              StandardCopyOption.COPY_ATTRIBUTES);
+          stagedHeight = stageLastFile(listing, staging) ? lastFileHeight : endHeight;
         }
       }
+      publishedEndHeight = endHeight;
       log = new SegmentLog(staging, LedgerStorage.MAX_SEGMENT_BYTES);
-      appender = log.recover(lastFileHeight, lastFileHeight - 1, Long.MAX_VALUE, Long.MAX_VALUE);
+      appender = log.recover(stagedHeight, stagedHeight - 1, Long.MAX_VALUE, Long.MAX_VALUE);
       if (appender.getNextHeight() != endHeight) {
         log.close();
         throw new IOException("cannot read block " + appender.getNextHeight() + " in " + staging);
@@ -117,6 +123,24 @@ public final class ArchiveWriter implements Closeable {
       releaseResources();
       throw e;
     }
+  }
+
+  /** Returns whether the next blocks extend a copy of the last file, rather than start a file. */
+  private boolean stageLastFile(SegmentListing listing, Path staging) throws IOException {
+    long firstHeight = listing.firstHeights.last();
+    boolean isBucket = target.findDirectory().isEmpty();
+    if (listing.hasRangeName(firstHeight) != isBucket) {
+      return false;
+    }
+    Path file = listing.fetchFile(firstHeight);
+    if (isBucket && Files.size(file) >= MAX_EXTENDED_OBJECT_BYTES) {
+      return false;
+    }
+    Files.copy(
+        file,
+        staging.resolve(SegmentFile.formatName(firstHeight)),
+        StandardCopyOption.COPY_ATTRIBUTES);
+    return true;
   }
 
   /**
@@ -216,26 +240,33 @@ public final class ArchiveWriter implements Closeable {
     appender.seal();
     log.sync();
     hasIncompleteWrite = false;
-    for (Path file : MoreFiles.listFiles(log.getDirectory())) {
+    for (var staged : SegmentFile.listFiles(log.getDirectory()).entrySet()) {
+      Path file = staged.getValue();
       if (target.findDirectory().isPresent()) {
         Files.move(file, directory.resolve(file.getFileName()), StandardCopyOption.ATOMIC_MOVE);
       } else {
-        uploadFile(file);
+        if (getNextHeight() > publishedEndHeight) {
+          uploadFile(file, SegmentListing.formatRangeName(staged.getKey(), getNextHeight() - 1));
+        }
+        Files.delete(file);
       }
     }
+    publishedEndHeight = getNextHeight();
     DurableFiles.sync(directory);
   }
 
-  private void uploadFile(Path file) throws IOException {
+  private void uploadFile(Path file, String name) throws IOException {
     hasIncompleteWrite = true;
-    String name = file.getFileName().toString();
     Path copy = directory.resolve("upload.tmp");
     try (ObjectStore store = target.url().openStore()) {
-      store.writeObject(name, () -> Files.newInputStream(file), Files.size(file), true);
+      try {
+        store.writeObject(name, () -> Files.newInputStream(file), Files.size(file), false);
+      } catch (FileAlreadyExistsException _) {
+        // Another backup, or an attempt whose response was lost, has written these blocks.
+      }
       store.copyObject(name, copy, SegmentReference.MAX_BYTE_COUNT, _ -> {});
     }
     check(Files.mismatch(file, copy) < 0, "%s%s differs from what was written", target, name);
-    Files.delete(file);
     hasIncompleteWrite = false;
   }
 

@@ -1,5 +1,6 @@
 package coop.cirrane.node.audit;
 
+import com.google.common.io.MoreFiles;
 import coop.cirrane.core.receipt.VerificationException;
 import coop.cirrane.node.objectstore.ArchiveUrl;
 import coop.cirrane.node.objectstore.ObjectStore;
@@ -10,8 +11,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +26,11 @@ import org.jspecify.annotations.Nullable;
  * directory's archive tier, are downloaded one at a time. Not thread-safe.
  */
 final class SegmentListing implements Closeable {
+  private static final Pattern RANGE_NAME = Pattern.compile("([0-9]{16})-([0-9]{16})\\.seg");
+
   final NavigableSet<Long> firstHeights = new TreeSet<>();
 
+  private final Map<Long, String> rangeNamesByFirstHeight = new HashMap<>();
   private final SegmentSource source;
   private final @Nullable Path directory;
   private @Nullable ObjectStore store;
@@ -31,25 +41,58 @@ final class SegmentListing implements Closeable {
     directory = source.findNodeSegments().or(source::findDirectory).orElse(null);
     if (directory == null) {
       try (ObjectStore bucket = source.url().openStore()) {
-        firstHeights.addAll(SegmentFile.parseNames(bucket.listObjects().keySet()));
+        addNames(bucket.listObjects().navigableKeySet());
       }
     } else {
       // A running node writes a segment's reference before it deletes the file.
-      firstHeights.addAll(SegmentFile.listFiles(directory).keySet());
+      addNames(
+          MoreFiles.listFiles(directory).stream()
+              .map(file -> file.getFileName().toString())
+              .collect(Collectors.toCollection(TreeSet::new)));
       firstHeights.addAll(
           SegmentReference.listFirstHeights(directory.resolve(SegmentReference.DIRECTORY)));
     }
   }
 
+  /**
+   * Returns the name of a backup's object. Writers of a bucket cannot exclude each other, so the
+   * name determines the blocks, and no write can remove one.
+   */
+  static String formatRangeName(long firstHeight, long lastHeight) {
+    return String.format(Locale.ROOT, "%016d-%016d.seg", firstHeight, lastHeight);
+  }
+
+  /** Omits each range that another includes. The remaining ones can overlap. */
+  private void addNames(NavigableSet<String> names) {
+    long coveredHeight = 0;
+    for (String name : names) {
+      Matcher range = RANGE_NAME.matcher(name);
+      if (range.matches() && Long.parseLong(range.group(2)) > coveredHeight) {
+        coveredHeight = Long.parseLong(range.group(2));
+        rangeNamesByFirstHeight.put(Long.parseLong(range.group(1)), name);
+      }
+    }
+    firstHeights.addAll(rangeNamesByFirstHeight.keySet());
+    firstHeights.addAll(SegmentFile.parseNames(names));
+  }
+
+  boolean hasRangeName(long firstHeight) {
+    return rangeNamesByFirstHeight.containsKey(firstHeight);
+  }
+
+  private String getName(long firstHeight) {
+    return rangeNamesByFirstHeight.getOrDefault(firstHeight, SegmentFile.formatName(firstHeight));
+  }
+
   /** Returns the name of a segment, for messages. */
   String describeFile(long firstHeight) {
-    String name = SegmentFile.formatName(firstHeight);
+    String name = getName(firstHeight);
     return directory == null ? source + name : directory.resolve(name).toString();
   }
 
   /** The result is valid until the next call. */
   Path fetchFile(long firstHeight) throws IOException {
-    String name = SegmentFile.formatName(firstHeight);
+    String name = getName(firstHeight);
     if (directory == null) {
       return downloadObject(source.url(), name);
     }
