@@ -66,8 +66,29 @@ public interface LedgerArchive {
   /** Returns the transitions that lead from {@code fromEpoch} to {@code toEpoch}. */
   List<EpochTransition> readTransitions(long fromEpoch, long toEpoch);
 
-  /** Returns the ledger index of the proposal's outcome. */
+  /** Returns the ledger index of the proposal's outcome, if it is among the held entries. */
   OptionalLong findDecisionIndex(Digest proposalId);
+
+  /**
+   * Like {@link #findDecisionIndex}, but empty means that the ledger has no outcome.
+   *
+   * @throws HistoryUnavailableException if the outcome can be among the entries that are not held
+   */
+  default OptionalLong findDecisionIndexInWholeLedger(Digest proposalId) {
+    // A backfill lowers the first held index during the lookup, and pruning raises it.
+    long firstHeldIndex = getFirstHeldIndex();
+    OptionalLong ledgerIndex = findDecisionIndex(proposalId);
+    firstHeldIndex = Math.max(firstHeldIndex, getFirstHeldIndex());
+    if (ledgerIndex.isEmpty() && firstHeldIndex > 0) {
+      throw new HistoryUnavailableException(
+          "proposal "
+              + proposalId
+              + " has no outcome from ledger index "
+              + firstHeldIndex
+              + " on, and this node lacks the earlier entries");
+    }
+    return ledgerIndex;
+  }
 
   /**
    * Returns up to {@code maxCount} decisions whose proposal ID starts with lowercase hex digits.

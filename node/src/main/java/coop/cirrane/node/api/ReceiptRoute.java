@@ -34,42 +34,27 @@ record ReceiptRoute(LedgerAccess node, LedgerGateway gateway, Subscriptions subs
     }
     if (ledgerIndex.isEmpty()) {
       gateway.awaitBarrier();
-      ledgerIndex = node.archive().findDecisionIndex(proposalId);
-    }
-    if (ledgerIndex.isEmpty()) {
-      return fetchFromPeers(request, proposalId, node.archive().getFirstHeldIndex() > 0)
-          .orElseThrow(
-              () ->
-                  createAbsenceError(node.archive(), "proposal " + proposalId + " has no outcome"));
     }
     try {
+      if (ledgerIndex.isEmpty()) {
+        ledgerIndex = node.archive().findDecisionIndexInWholeLedger(proposalId);
+      }
+      if (ledgerIndex.isEmpty()) {
+        throw new ApiException(ErrorCode.NOT_FOUND, "proposal " + proposalId + " has no outcome");
+      }
       return createReceiptResponse(request, ledgerIndex.getAsLong(), knownEpoch);
     } catch (HistoryUnavailableException e) {
-      return fetchFromPeers(request, proposalId, true).orElseThrow(() -> e);
+      return fetchFromPeers(request, proposalId).orElseThrow(() -> e);
     }
   }
 
   /** A peer's receipt holds no late ballots. */
-  private Optional<ApiResponse> fetchFromPeers(
-      ApiRequest request, Digest proposalId, boolean lacksHistory) {
-    return lacksHistory && !request.getBoolean("late_ballots")
-        ? node.fetchReceiptFromPeers()
+  private Optional<ApiResponse> fetchFromPeers(ApiRequest request, Digest proposalId) {
+    return request.getBoolean("late_ballots")
+        ? Optional.empty()
+        : node.fetchReceiptFromPeers()
             .apply(proposalId, request.getKnownEpoch())
-            .map(request::createProofResponse)
-        : Optional.empty();
-  }
-
-  /** Reports that a proposal is absent, unless it could be in the entries that this node lacks. */
-  static ApiException createAbsenceError(LedgerArchive archive, String message) {
-    long firstIndex = archive.getFirstHeldIndex();
-    return firstIndex == 0
-        ? new ApiException(ErrorCode.NOT_FOUND, message)
-        : new ApiException(
-            ErrorCode.UNAVAILABLE,
-            message
-                + " from ledger index "
-                + firstIndex
-                + " on, and this node lacks the earlier entries");
+            .map(request::createProofResponse);
   }
 
   OptionalLong awaitDecision(ApiRequest request, Digest proposalId) throws InterruptedException {

@@ -59,9 +59,8 @@ record TallyRoute(LedgerArchive archive, LedgerGateway gateway) {
     }
     long ledgerIndex =
         archive
-            .findDecisionIndex(proposalId)
-            .orElseThrow(
-                () -> ReceiptRoute.createAbsenceError(archive, describeAbsence(proposalId)));
+            .findDecisionIndexInWholeLedger(proposalId)
+            .orElseThrow(() -> new ApiException(ErrorCode.NOT_FOUND, describeAbsence(proposalId)));
     Entry entry = archive.readEntries(ledgerIndex, 1).getFirst();
     Entry.Decision decision = (Entry.Decision) entry.content();
     if (ledgerIndex >= point.ledgerSize()) {

@@ -156,6 +156,7 @@ final class DiskLedgerArchive implements LedgerArchive {
   @Override
   public List<EntryDetails> findDecisions(String idPrefix, int maxCount) {
     long ledgerSize = getLedgerSize();
+    EntryReader reader = new EntryReader(store);
     byte[] lastKey =
         IndexKeys.forProposal(Digest.fromHex(Strings.padEnd(idPrefix, 2 * Digest.LENGTH, 'f')));
     SortedSet<Long> ledgerIndexes = new TreeSet<>();
@@ -167,7 +168,6 @@ final class DiskLedgerArchive implements LedgerArchive {
             (_, value) ->
                 ledgerIndexes.add(IndexKeys.readLastLong(value))
                     && ledgerIndexes.size() < maxCount);
-    EntryReader reader = new EntryReader(store);
     List<EntryDetails> decisions =
         ledgerIndexes.headSet(ledgerSize).stream()
             .map(reader::getDetails)

@@ -30,7 +30,8 @@ final class EntrySearch {
   }
 
   EntryPage findPage(long ledgerSize) {
-    reader.checkHeld(nextIndex, ledgerSize);
+    long fromIndex = nextIndex;
+    reader.checkHeld(fromIndex, ledgerSize);
     while (nextIndex < ledgerSize && results.hasCapacity()) {
       long chunk = nextIndex / EntryTags.CHUNK_ENTRY_COUNT;
       long postedChunk = findPostedChunk(chunk, ledgerSize / EntryTags.CHUNK_ENTRY_COUNT + 1);
@@ -51,6 +52,8 @@ final class EntrySearch {
       }
     }
     nextIndex = results.finishPage().orElse(nextIndex);
+    // The pruner may have deleted postings during the search.
+    reader.checkHeld(fromIndex, ledgerSize);
     return new EntryPage(
         results.getMatches(),
         nextIndex < ledgerSize ? OptionalLong.of(nextIndex) : OptionalLong.empty());

@@ -28,7 +28,7 @@ final class ReceiptFetcher {
   private static final Logger LOG = LoggerFactory.getLogger(ReceiptFetcher.class);
   private static final int PEERS_PER_ROUND = 4;
   private static final int ROUND_COUNT = 3;
-  private static final int MAX_CONCURRENT_FETCH_COUNT = 4;
+  static final int MAX_CONCURRENT_FETCH_COUNT = 4;
 
   private final LedgerStorage storage;
   private final SignatureScheme scheme;

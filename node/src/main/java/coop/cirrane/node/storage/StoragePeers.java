@@ -39,7 +39,10 @@ final class StoragePeers implements AutoCloseable {
   private final ExecutorService serverThread =
       Executors.newSingleThreadExecutor(
           ArchiveWaits.allowWaits(Thread.ofPlatform().name("storage-server").daemon().factory()));
-  private final RequestQueue requestQueue = new RequestQueue(serverThread);
+
+  /** An honest peer awaits its receipts and one response for its maintenance thread. */
+  private final RequestQueue requestQueue =
+      new RequestQueue(serverThread, ReceiptFetcher.MAX_CONCURRENT_FETCH_COUNT + 1);
 
   StoragePeers(BiConsumer<String, Encodable> send, HistoryServer server) {
     this.send = send;
