@@ -7,9 +7,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.common.collect.Lists;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Outcome;
+import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.simulation.cluster.Messages;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -117,5 +120,63 @@ class RecordPacingTest extends CastingClusterTest {
       assertEquals(1, castChoices(lightNode, List.of(proposal)));
       assertRecorded(Choice.YES, lightNode, List.of(proposal));
     }
+  }
+
+  /** Drops the light node's records on {@code proposals} and on earlier ones. */
+  private void starveRecordsUpTo(List<SignedProposal> proposals) {
+    dropRecords(lightNode);
+    long lastNumber =
+        proposals.stream()
+            .mapToLong(each -> cluster.getInvariants().getProposalNumber(each.id()))
+            .max()
+            .orElseThrow();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, _, message) ->
+                !carriesRecord(message, lightNode.getIndex())
+                    || Messages.listRecords(message).stream()
+                        .allMatch(record -> record.choices().lastNumber() > lastNumber));
+  }
+
+  @Test
+  void aRecordThatHasBecomeLateDelaysNoChoiceOnAnOpenProposal() {
+    List<SignedProposal> early = openPages(2, GROUP_SIZE, LIFETIME);
+    List<SignedProposal> later = openPages(2, GROUP_SIZE, LIFETIME);
+    starveRecordsUpTo(early);
+    assertEquals(1, castChoices(lightNode, early));
+    cluster.getNode(5).castChoices(early, Choice.YES);
+    assertOutcome(Outcome.PASSED, early.getLast());
+    advanceSeconds(1);
+    assertEquals(Choice.BLANK, getRecordedChoice(lightNode, early.getFirst()));
+
+    lightNode.castChoices(later, Choice.YES);
+    advanceSeconds(2);
+    later.forEach(proposal -> assertEquals(Choice.YES, getRecordedChoice(lightNode, proposal)));
+    cluster.getNetwork().heal();
+    assertRecorded(Choice.YES, lightNode, early);
+  }
+
+  /** A record holds at most 600 pages, and the next one waits until a block has it. */
+  @Test
+  void aLateChoiceNearItsDeadlinePrecedesABacklog() {
+    List<SignedProposal> proposals = new ArrayList<>();
+    setChoice(Choice.YES, 5);
+    for (int count = 0; count < 700; count++) {
+      proposals.add(client.submit(ProposalType.DISPATCH_RULE, Duration.ofHours(1)));
+      cluster.advanceTime(Duration.ofMillis(60));
+    }
+    SignedProposal expiring = openPages(1, 1, Duration.ofSeconds(30)).getFirst();
+    assertOutcome(Outcome.PASSED, expiring);
+    proposals.add(expiring);
+
+    lightNode.castChoices(proposals, Choice.YES);
+    cluster.runUntil(
+        "the first record is final",
+        TIMEOUT,
+        () -> getRecordedChoice(lightNode, proposals.getFirst()) == Choice.YES);
+    assertEquals(Choice.YES, getRecordedChoice(lightNode, expiring));
+    assertEquals(Choice.BLANK, getRecordedChoice(lightNode, proposals.get(699)));
+    assertRecorded(Choice.YES, lightNode, proposals);
   }
 }

@@ -9,6 +9,7 @@ import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.ledger.engine.TokenBucket;
 import coop.cirrane.ledger.page.PageLayout;
 import coop.cirrane.ledger.page.PageView;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -23,6 +24,9 @@ import java.util.SequencedSet;
 final class OwnChoices {
   /** Choices on over 8,000 pages of any size, or on 30 million proposals in full pages. */
   static final int MAX_BYTES = 24 << 20;
+
+  /** Pages with a later deadline keep their order, in which neighbors share words of a record. */
+  private static final long NEAR_DEADLINE_MS = 60_000;
 
   private final Map<Digest, PageChoices> unfinalizedPages = new HashMap<>();
   private final Map<Long, PageChoices> finalPagesByFirstNumber = new HashMap<>();
@@ -74,6 +78,17 @@ final class OwnChoices {
 
   SequencedSet<PageChoices> getQueue(TokenBucket bucket) {
     return requireNonNull(queues.get(bucket));
+  }
+
+  /** Moves the pages with a near deadline to the head of the queue, earliest first. */
+  void sortByDeadline(TokenBucket bucket, long timestampMs) {
+    SequencedSet<PageChoices> queue = getQueue(bucket);
+    queue.stream()
+        .filter(page -> page.nextDeadlineMs <= timestampMs + NEAR_DEADLINE_MS)
+        .sorted(Comparator.comparingLong(page -> page.nextDeadlineMs))
+        .toList()
+        .reversed()
+        .forEach(queue::addFirst);
   }
 
   /** Queues the page's unsigned choices for a record. */

@@ -32,6 +32,9 @@ final class PageChoices {
   final long logIndex;
   boolean isFinal;
 
+  /** The first deadline that had not passed at the last {@link #removeSettled}. */
+  long nextDeadlineMs = Long.MAX_VALUE;
+
   private final long firstWordIndex;
   private final long[] words;
   private final long[] signedMarks;
@@ -115,6 +118,7 @@ final class PageChoices {
 
   /** Removes the choices that the final {@code page} has recorded or can no longer record. */
   void removeSettled(PageView page, int nodeIndex, long timestampMs) {
+    nextDeadlineMs = page.layout().findNextDeadlineMs(timestampMs);
     for (int offset = 0; offset < words.length; offset++) {
       if (words[offset] != 0) {
         long recorded = markBallots(page.getRecordedWord(nodeIndex, firstWordIndex + offset));

@@ -219,7 +219,9 @@ final class PendingRecords {
                   assessment.coldLoad() > RecordBudget.MAX_SAFE_LOAD
                       ? RecordRefusal.TOO_LARGE
                       : null);
-      if (refusal == null) {
+      if (refusal == null && isBlockingOpenChoices(record, assessment, nowMs)) {
+        releaseRecord(epoch, record);
+      } else if (refusal == null) {
         if (!isLagging) {
           checkArrival(record, targets);
         }
@@ -236,6 +238,18 @@ final class PendingRecords {
     } else {
       dueBySentWindow.forEach((window, due) -> epoch.sender().sendDirectly(due, targets, window));
     }
+  }
+
+  /**
+   * Leaders serve a record last once its proposals are decided. It must then leave the window of
+   * the choices that can still decide one, and its own choices join a late record.
+   */
+  private boolean isBlockingOpenChoices(
+      PendingRecord record, RecordAssessment assessment, long nowMs) {
+    return record.bucket != TokenBucket.LATE
+        && assessment.bucket() == TokenBucket.LATE
+        && nowMs - record.signedMs >= RESEND_INTERVAL_MS
+        && !choices.getQueue(record.bucket).isEmpty();
   }
 
   /** A leader may keep a late record beyond its window, so that one shows no delay. */

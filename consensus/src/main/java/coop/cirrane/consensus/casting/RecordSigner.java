@@ -186,6 +186,9 @@ final class RecordSigner {
       boolean isSinglePage,
       boolean allowsAggregate) {
     EpochContext context = epoch.context();
+    if (bucket != TokenBucket.PROMPT) {
+      choices.sortByDeadline(bucket, tip.timestampMs());
+    }
     Set<PageChoices> queue = choices.getQueue(bucket);
     List<PageChoices> pages = new ArrayList<>();
     List<PageChoices> skippedPages = new ArrayList<>();

@@ -8,6 +8,7 @@ import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.crypto.Ed25519PublicKey;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.Rejection;
 import java.util.Optional;
@@ -38,11 +39,18 @@ sealed interface StoredSubmission extends Encodable {
    */
   boolean resubmitIfPending(Replica replica, LedgerState state, Predicate<Digest> isStored);
 
+  private static Digest computeWithdrawalId(Digest proposalId, Ed25519PublicKey memberKey) {
+    return new ByteWriter().write(proposalId).writeFixed(memberKey.toBytes()).toDigest();
+  }
+
   private static boolean isPending(Optional<Rejection> rejection) {
     return rejection.map(found -> found.code().isRetryable()).orElse(true);
   }
 
-  /** Its ID is the proposal's. */
+  /**
+   * Its ID is the proposal's. It is not submitted again while its withdrawal is stored: a block
+   * takes that only after the opening, when the proposal can have passed.
+   */
   record OfProposal(SignedProposal signed) implements StoredSubmission {
     @Override
     public void write(ByteWriter writer) {
@@ -62,7 +70,12 @@ sealed interface StoredSubmission extends Encodable {
     @Override
     public boolean resubmitIfPending(
         Replica replica, LedgerState state, Predicate<Digest> isStored) {
-      return !state.containsProposal(signed) && isPending(replica.submitProposal(signed));
+      if (state.containsProposal(signed)) {
+        return false;
+      }
+      return isStored.test(computeWithdrawalId(signed.id(), signed.proposal().memberKey()))
+          ? signed.proposal().deadlineMs() >= state.timestampMs()
+          : isPending(replica.submitProposal(signed));
     }
   }
 
@@ -71,6 +84,11 @@ sealed interface StoredSubmission extends Encodable {
     @Override
     public void write(ByteWriter writer) {
       writer.writeByte(1).write(withdrawal);
+    }
+
+    @Override
+    public Digest computeId() {
+      return computeWithdrawalId(withdrawal.proposalId(), withdrawal.memberKey());
     }
 
     @Override

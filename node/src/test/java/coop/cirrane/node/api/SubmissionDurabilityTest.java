@@ -56,6 +56,10 @@ class SubmissionDurabilityTest {
       for (SignedProposal proposal : List.of(single, awaited, batched)) {
         assertEquals(Outcome.PASSED, awaitOutcome(cluster, proposal));
       }
+      // The node has not opened the withdrawn proposal, which could pass before its withdrawal.
+      assertEquals(404, cluster.get(4, "/v1/proposals/" + withdrawn.id() + "/tally").statusCode());
+      // It still has the withdrawal, in case another node opens the proposal.
+      assertEquals(202, cluster.post(0, "/v1/proposals", withdrawn).statusCode());
       assertEquals(Outcome.WITHDRAWN, awaitOutcome(cluster, withdrawn));
       TestSupport.waitUntil(
           "the ledger holds the evidence",
