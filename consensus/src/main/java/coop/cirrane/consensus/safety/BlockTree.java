@@ -175,7 +175,7 @@ public final class BlockTree {
     }
     long byteCount = outcome.load() + (long) DECISION_OVERHEAD_BYTES * outcome.entries().size();
     for (StateChange change : outcome.stateChanges()) {
-      byteCount += change instanceof StateChange.Put put ? put.value().length : 0;
+      byteCount += change.countRetainedBytes();
     }
     return byteCount;
   }

@@ -112,7 +112,12 @@ class PartialExecutionTest {
     for (ExecutedBlock block : List.of(first, second, third)) {
       long expected = ((BlockOutcome) block).load() + 512L * block.entries().size();
       for (StateChange change : block.stateChanges()) {
-        expected += change instanceof StateChange.Put put ? put.value().length : 0;
+        expected +=
+            switch (change) {
+              case StateChange.Put(byte[] key, byte[] value) -> 96 + key.length + value.length;
+              case StateChange.Delete(byte[] key) -> 96 + key.length;
+              case StateChange.DeleteRange(byte[] from, byte[] to) -> 96 + from.length + to.length;
+            };
       }
       expectedSum += expected;
       PendingBlock pending = fixture.addBlock(block);

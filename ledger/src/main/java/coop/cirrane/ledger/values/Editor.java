@@ -96,14 +96,16 @@ public final class Editor {
     Tree tree = parent.tree;
     RowChanges changes = new RowChanges();
     RecordWriter records = new RecordWriter(changes, tree.nextPackNumber());
+    ObsoleteRows obsolete = new ObsoleteRows(rows, changes);
     LeafLog log = new LeafLog(edits.size());
     for (KeyEdit edit : edits.values()) {
-      LeafSummary leaf = edit.writeRows(changes, records);
+      LeafSummary leaf = edit.writeRows(changes, records, obsolete);
       if (leaf != null) {
         update.putLeaf(edit.mapKey, leaf, tree.nextSequence());
         log.addLeaf(edit.mapKey, leaf);
       }
     }
+    obsolete.drainQueue();
     if (log.size() > 0) {
       records.finishPack();
       int[] logSizes = Arrays.copyOf(tree.logSizes(), tree.logSizes().length + 1);
@@ -120,8 +122,8 @@ public final class Editor {
               log.encode(),
               parent.store.maxMemoryByteCount,
               changes);
-      changes.sortByKey();
     }
+    changes.sortByKey();
     return new ValueMap(parent.store, tree, parent, changes);
   }
 

@@ -2,27 +2,36 @@ package coop.cirrane.ledger.values;
 
 import static java.util.Objects.requireNonNull;
 
+import coop.cirrane.core.proposal.ValueSchedule;
 import coop.cirrane.core.values.ValueVersion;
 import coop.cirrane.ledger.table.KeyVersion;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** One block's writes to one key. It reads the key's row only if scheduled versions need it. */
+/**
+ * One block's writes to one key. It reads the key's rows only if scheduled versions need it. A
+ * block can write thousands of keys with 400 versions each, so it keeps only their start times.
+ */
 final class KeyEdit {
+  private static final long[] NO_STARTS = {};
+
   final byte[] mapKey;
   private final @Nullable LeafSummary storedLeaf;
   private final RowSource rows;
-  private @Nullable KeyRecord storedRecord;
 
-  /** Null until the first write. */
-  private @Nullable KeyRecord record;
+  /** The result of the last write that replaced all versions, if there was one. */
+  private @Nullable KeyRecord replacement;
 
-  /** The values that this block took from the record and may have to store apart, by version. */
-  private @Nullable Map<Long, byte[]> displacedValues;
+  /** The scheduled writes since then, each as a record of one version. Null if there is none. */
+  private @Nullable List<KeyRecord> scheduledWrites;
+
+  /** The starts after the block's time, ascending. Null until the stored ones are read. */
+  private long @Nullable [] scheduledStartsMs;
 
   KeyEdit(byte[] mapKey, @Nullable LeafSummary storedLeaf, RowSource rows) {
     this.mapKey = mapKey;
@@ -31,8 +40,9 @@ final class KeyEdit {
   }
 
   KeyVersion getVersion() {
-    if (record != null) {
-      return new KeyVersion(record.latest().version(), record.latest().ledgerIndex());
+    KeyRecord last = scheduledWrites != null ? scheduledWrites.getLast() : replacement;
+    if (last != null) {
+      return new KeyVersion(last.latest().version(), last.latest().ledgerIndex());
     }
     return storedLeaf == null
         ? KeyVersion.UNSET
@@ -41,76 +51,96 @@ final class KeyEdit {
 
   /** Counts the versions that start after {@code timestampMs} and before {@code startMs}. */
   int countScheduledBefore(long startMs, long timestampMs) {
-    KeyRecord current = findCurrentRecord();
-    return current == null
-        ? 0
-        : (int)
-            current.listRetainedVersions(startMs, timestampMs).stream()
-                .filter(version -> version.getStartMs() > timestampMs)
-                .count();
+    long[] startsMs = getScheduledStarts(timestampMs);
+    int count = startsMs.length;
+    while (count > 0 && ValueSchedule.isCancelled(startsMs[count - 1], startMs)) {
+      count--;
+    }
+    return count;
+  }
+
+  private long[] getScheduledStarts(long timestampMs) {
+    if (scheduledStartsMs == null) {
+      KeyRecord current =
+          replacement != null || storedLeaf == null
+              ? replacement
+              : RecordWriter.readRecord(rows, mapKey, storedLeaf);
+      scheduledStartsMs =
+          current == null
+              ? NO_STARTS
+              : IntStream.rangeClosed(0, current.earlier().size())
+                  .mapToLong(index -> current.getVersion(index).getStartMs())
+                  .filter(startMs -> startMs > timestampMs)
+                  .toArray();
+    }
+    return scheduledStartsMs;
   }
 
   void addVersion(ValueVersion version, byte[] value) {
     long timestampMs = version.changedMs();
-    KeyRecord current = version.getStartMs() > timestampMs ? findCurrentRecord() : null;
-    if (current == null) {
-      record = new KeyRecord(List.of(), false, version, value);
+    KeyRecord write = new KeyRecord(List.of(), false, version, value);
+    if (version.getStartMs() <= timestampMs || getVersion().equals(KeyVersion.UNSET)) {
+      replaceVersions(write);
       return;
     }
-    if (displacedValues == null) {
-      displacedValues = new HashMap<>();
-    }
-    displacedValues.put(current.latest().version(), current.value());
-    record =
-        new KeyRecord(
-            current.listRetainedVersions(version.getStartMs(), timestampMs),
-            current.hasUnknownVersions() && current.getVersion(0).getStartMs() > timestampMs,
-            version,
-            value);
+    int count = countScheduledBefore(version.getStartMs(), timestampMs);
+    scheduledStartsMs = Arrays.copyOf(getScheduledStarts(timestampMs), count + 1);
+    scheduledStartsMs[count] = version.getStartMs();
+    scheduledWrites = scheduledWrites != null ? scheduledWrites : new ArrayList<>(1);
+    scheduledWrites.add(write);
   }
 
   void importVersion(ValueVersion version, byte[] value, long timestampMs) {
     boolean hasUnknownVersions = version.version() > 1 && version.getStartMs() > timestampMs;
-    record = new KeyRecord(List.of(), hasUnknownVersions, version, value);
+    replaceVersions(new KeyRecord(List.of(), hasUnknownVersions, version, value));
+  }
+
+  private void replaceVersions(KeyRecord record) {
+    replacement = record;
+    scheduledWrites = null;
+    scheduledStartsMs = null;
   }
 
   /** Adds the key's rows to {@code changes}, and returns its leaf, if this block wrote it. */
-  @Nullable LeafSummary writeRows(RowChanges changes, RecordWriter records) {
-    if (record == null) {
+  @Nullable LeafSummary writeRows(RowChanges changes, RecordWriter records, ObsoleteRows obsolete) {
+    if (replacement == null && scheduledWrites == null) {
       return null;
     }
-
-    boolean hadEarlierVersions = storedLeaf != null && storedLeaf.hasEarlierVersions();
-    if (hadEarlierVersions || displacedValues != null) {
-      Set<Long> retainedVersions =
-          record.earlier().stream().map(ValueVersion::version).collect(Collectors.toSet());
-      if (hadEarlierVersions) {
-        for (ValueVersion version : requireNonNull(findStoredRecord()).earlier()) {
-          if (!retainedVersions.contains(version.version())) {
-            changes.deleteRow(RowKeys.forEarlierValue(mapKey, version.version()));
-          }
-        }
-      }
-      if (displacedValues != null) {
-        displacedValues.forEach(
-            (version, value) -> {
-              if (retainedVersions.contains(version)) {
-                changes.putRow(RowKeys.forEarlierValue(mapKey, version), value);
-              }
-            });
-      }
+    if (storedLeaf == null || (replacement != null && !storedLeaf.hasEarlierVersions())) {
+      KeyRecord record = applyScheduledWrites(requireNonNull(replacement), changes);
+      return records.writeRecord(mapKey, record, List.of(), storedLeaf == null);
     }
-    return records.writeRecord(mapKey, record, storedLeaf == null);
+
+    StoredRecord stored = RecordWriter.readHead(rows, mapKey, storedLeaf);
+    KeyRecord previous = stored.readSegments(rows, mapKey);
+    KeyRecord record = applyScheduledWrites(replacement != null ? replacement : previous, changes);
+    obsolete.addRows(
+        mapKey,
+        previous.earlier().stream()
+            .map(ValueVersion::version)
+            .filter(version -> !record.hasEarlier(version))
+            .toList(),
+        stored.segmentIds().stream().filter(id -> !record.hasEarlier(id)).toList());
+    return records.writeRecord(
+        mapKey, record, stored.segmentIds().stream().filter(record::hasEarlier).toList(), false);
   }
 
-  private @Nullable KeyRecord findCurrentRecord() {
-    return record != null ? record : findStoredRecord();
-  }
-
-  private @Nullable KeyRecord findStoredRecord() {
-    if (storedRecord == null && storedLeaf != null) {
-      storedRecord = RecordWriter.readRecord(rows, mapKey, storedLeaf);
+  /** Returns the record after the writes, and stores the values that they take from it. */
+  private KeyRecord applyScheduledWrites(KeyRecord base, RowChanges changes) {
+    if (scheduledWrites == null) {
+      return base;
     }
-    return storedRecord;
+    Map<Long, byte[]> displacedValues = new HashMap<>();
+    KeyRecord record = base;
+    for (KeyRecord write : scheduledWrites) {
+      displacedValues.put(record.latest().version(), record.value());
+      record = record.addScheduledVersion(write.latest(), write.value());
+    }
+    for (Map.Entry<Long, byte[]> displaced : displacedValues.entrySet()) {
+      if (record.hasEarlier(displaced.getKey())) {
+        changes.putRow(RowKeys.forEarlierValue(mapKey, displaced.getKey()), displaced.getValue());
+      }
+    }
+    return record;
   }
 }

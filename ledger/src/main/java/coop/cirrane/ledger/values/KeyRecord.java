@@ -1,5 +1,6 @@
 package coop.cirrane.ledger.values;
 
+import com.google.common.collect.Lists;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
@@ -12,6 +13,7 @@ import coop.cirrane.core.values.ValueVersion;
 import coop.cirrane.ledger.table.KeyValue;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
@@ -54,8 +56,31 @@ record KeyRecord(
     writer.writeBytes(value);
   }
 
+  KeyRecord withEarlier(List<ValueVersion> versions) {
+    return new KeyRecord(versions, hasUnknownVersions, latest, value);
+  }
+
+  /** Returns the index of {@code version} in {@link #earlier}, or a negative number. */
+  int findEarlierIndex(long version) {
+    return Collections.binarySearch(Lists.transform(earlier, ValueVersion::version), version);
+  }
+
+  boolean hasEarlier(long version) {
+    return findEarlierIndex(version) >= 0;
+  }
+
+  /** Returns the record after the write of a version that starts after its block's time. */
+  KeyRecord addScheduledVersion(ValueVersion version, byte[] newValue) {
+    long timestampMs = version.changedMs();
+    return new KeyRecord(
+        listRetainedVersions(version.getStartMs(), timestampMs),
+        hasUnknownVersions && getVersion(0).getStartMs() > timestampMs,
+        version,
+        newValue);
+  }
+
   /** Returns the versions that stay if one that starts after {@code timestampMs} is added. */
-  List<ValueVersion> listRetainedVersions(long startMs, long timestampMs) {
+  private List<ValueVersion> listRetainedVersions(long startMs, long timestampMs) {
     List<ValueVersion> retained = new ArrayList<>(earlier.size() + 1);
     for (int index = 0; index <= earlier.size(); index++) {
       ValueVersion version = getVersion(index);

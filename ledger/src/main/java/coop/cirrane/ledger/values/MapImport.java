@@ -74,7 +74,7 @@ public final class MapImport {
       if (leafHashes.size() < firstNewIndex) {
         leafHashes.add(item.record().hashLeaf(item.mapKey(), new ValueHashes()));
       } else {
-        newLeaves.add(records.writeRecord(item.mapKey(), item.record(), true));
+        newLeaves.add(records.writeRecord(item.mapKey(), item.record(), List.of(), true));
         leafHashes.add(newLeaves.getLast().hash());
         byteCount += item.countBytes();
         valueCount = 0;

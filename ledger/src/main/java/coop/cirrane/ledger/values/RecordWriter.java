@@ -3,6 +3,7 @@ package coop.cirrane.ledger.values;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.values.ValueHashes;
+import java.util.List;
 
 /**
  * Stores the records of one block. The first record of a key goes into a pack, a numbered row with
@@ -32,6 +33,11 @@ final class RecordWriter {
   }
 
   static KeyRecord readRecord(RowSource rows, byte[] mapKey, LeafSummary leaf) {
+    return readHead(rows, mapKey, leaf).readSegments(rows, mapKey);
+  }
+
+  /** Reads one row, whatever the length of the key's schedule. */
+  static StoredRecord readHead(RowSource rows, byte[] mapKey, LeafSummary leaf) {
     long location = leaf.location();
     ByteReader reader =
         new ByteReader(
@@ -40,19 +46,22 @@ final class RecordWriter {
                     ? RowKeys.forRecord(mapKey)
                     : RowKeys.forPack(location / PACK_BYTES)));
     reader.skipFixed((int) (location % PACK_BYTES));
-    return KeyRecord.readRow(reader, leaf.version(), leaf.ledgerIndex());
+    return StoredRecord.readRow(reader, leaf);
   }
 
-  LeafSummary writeRecord(byte[] mapKey, KeyRecord record, boolean isNewKey) {
+  /** See {@link StoredRecord#writeSegments} for {@code retainedSegmentIds}. */
+  LeafSummary writeRecord(
+      byte[] mapKey, KeyRecord record, List<Long> retainedSegmentIds, boolean isNewKey) {
+    StoredRecord stored = StoredRecord.writeSegments(mapKey, record, retainedSegmentIds, changes);
     long location = OWN_ROW;
     if (isNewKey) {
       location = packNumber * PACK_BYTES + pack.size();
-      record.writeRow(pack);
+      stored.writeRow(pack);
       if (pack.size() >= PACK_BYTES) {
         finishPack();
       }
     } else {
-      record.writeRow(row.clear());
+      stored.writeRow(row.clear());
       changes.putRow(RowKeys.forRecord(mapKey), row.copyBytes());
     }
     return new LeafSummary(

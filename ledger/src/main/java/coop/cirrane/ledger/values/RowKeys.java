@@ -11,6 +11,8 @@ final class RowKeys {
   private static final int EARLIER_VALUE = 0x34;
 
   private static final int PACK = 0x35;
+  private static final int SEGMENT = 0x36;
+  private static final int DELETION = 0x37;
 
   private RowKeys() {}
 
@@ -48,8 +50,24 @@ final class RowKeys {
   }
 
   static byte[] forEarlierValue(byte[] mapKey, long version) {
+    return createVersionKey(EARLIER_VALUE, mapKey, version);
+  }
+
+  static byte[] forSegment(byte[] mapKey, long segmentId) {
+    return createVersionKey(SEGMENT, mapKey, segmentId);
+  }
+
+  static byte[] forDeletionCursors() {
+    return new byte[] {DELETION};
+  }
+
+  static byte[] forDeletion(long sequence) {
+    return new ByteWriter(1 + Long.BYTES).writeByte(DELETION).writeLong(sequence).toBytes();
+  }
+
+  private static byte[] createVersionKey(int prefix, byte[] mapKey, long version) {
     return new ByteWriter(1 + mapKey.length + Long.BYTES)
-        .writeByte(EARLIER_VALUE)
+        .writeByte(prefix)
         .writeFixed(mapKey)
         .writeLong(version)
         .toBytes();

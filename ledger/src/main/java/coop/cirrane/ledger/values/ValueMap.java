@@ -47,7 +47,7 @@ public final class ValueMap {
   public Optional<KeyValue> findLatest(String type, String key) {
     byte[] mapKey = ValueKey.toBytes(type, ByteBuffer.wrap(key.getBytes(StandardCharsets.UTF_8)));
     return Optional.ofNullable(TreeUpdate.start(tree, this::findRow).findLeaf(mapKey))
-        .map(leaf -> RecordWriter.readRecord(this::findRow, mapKey, leaf).toKeyValue());
+        .map(leaf -> RecordWriter.readHead(this::findRow, mapKey, leaf).head().toKeyValue());
   }
 
   /**

@@ -3,6 +3,8 @@ package coop.cirrane.ledger.values;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.DecodingException;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Unsigned LEB128 for the numbers in the map's rows, which are never hashed. */
 final class VarLongs {
@@ -14,6 +16,26 @@ final class VarLongs {
       writer.writeByte((int) remainder | 0x80);
     }
     writer.writeByte((int) remainder);
+  }
+
+  /** Writes at most one number per version of a record, as differences. */
+  static void writeAscending(ByteWriter writer, List<Long> values) {
+    writer.writeCount(values.size());
+    long previous = 0;
+    for (long value : values) {
+      write(writer, value - previous);
+      previous = value;
+    }
+  }
+
+  static List<Long> readAscending(ByteReader reader) {
+    int count = reader.readCount(ValueMap.MAX_SCHEDULED_VERSIONS);
+    List<Long> values = new ArrayList<>(count);
+    for (long value = 0; values.size() < count; ) {
+      value += read(reader);
+      values.add(value);
+    }
+    return values;
   }
 
   static long read(ByteReader reader) {
