@@ -7,6 +7,7 @@ import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.page.PageView;
 import coop.cirrane.node.policy.rules.Action;
 import coop.cirrane.node.policy.rules.PolicyInput;
+import coop.cirrane.node.policy.rules.RuleBudget;
 import coop.cirrane.node.policy.rules.RuleSet;
 import coop.cirrane.node.policy.rules.Verdict;
 import java.util.BitSet;
@@ -34,19 +35,25 @@ final class BlankPositions {
   }
 
   /**
-   * Returns the choices that the rules make at once, and removes their positions. Requires a page
-   * that is not final. Its block follows this process's fence, so it has no stored manual vote.
+   * Returns the choices that the rules make within a {@link PageBudget}, and removes their
+   * positions. Requires a page that is not final. Its block follows this process's fence, so it has
+   * no stored manual vote.
    */
   ChoiceVector applyRules(RuleSet currentRules, LedgerState state) {
     rules = currentRules;
     verdicts = new Verdict[page.size()];
     var view = new LedgerViews.BlockView(state);
     var choices = new ChoiceVector.Builder(page.size());
+    var pageBudget = new PageBudget();
     for (int position = positions.nextSetBit(0);
         position >= 0;
         position = positions.nextSetBit(position + 1)) {
-      Choice choice = evaluateProposal(currentRules, position, view).action().toChoice();
-      if (choice != Choice.BLANK) {
+      SignedProposal proposal = page.batch.getProposal(position);
+      String memberId = proposal.proposal().memberId();
+      RuleBudget budget = pageBudget.startProposal(memberId);
+      Choice choice =
+          evaluateProposal(currentRules, position, proposal, view, budget).action().toChoice();
+      if (pageBudget.finishProposal(memberId, budget) && choice != Choice.BLANK) {
         choices.set(position, choice);
         positions.clear(position);
       }
@@ -54,15 +61,20 @@ final class BlankPositions {
     return choices.build();
   }
 
-  private Verdict evaluateProposal(RuleSet currentRules, int position, LedgerViews.BlockView view) {
-    SignedProposal proposal = page.batch.getProposal(position);
+  private Verdict evaluateProposal(
+      RuleSet currentRules,
+      int position,
+      SignedProposal proposal,
+      LedgerViews.BlockView view,
+      RuleBudget budget) {
     if (proposal.proposal().changeCount() > 1) {
-      return currentRules.evaluate(proposal.proposal(), proposal.id(), view);
+      return currentRules.evaluate(proposal.proposal(), proposal.id(), view, budget);
     }
     int readCount = view.getReadCount();
     RuleSet.ChangeVerdict change =
-        currentRules.evaluateChange(new PolicyInput(proposal.proposal(), proposal.id(), view));
-    if (view.getReadCount() == readCount) {
+        currentRules.evaluateChange(
+            new PolicyInput(proposal.proposal(), proposal.id(), view, budget));
+    if (view.getReadCount() == readCount && !budget.isExceeded()) {
       verdicts[position] = change.verdict();
       if (change.verdict().action() == Action.WEBHOOK && change.yesObstacle().isEmpty()) {
         page.unconditionalPositions.set(position);

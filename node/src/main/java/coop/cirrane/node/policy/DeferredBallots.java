@@ -6,6 +6,7 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.node.policy.AwaitingPage.State;
 import coop.cirrane.node.policy.rules.Action;
 import coop.cirrane.node.policy.rules.LedgerView;
+import coop.cirrane.node.policy.rules.RuleBudget;
 import coop.cirrane.node.policy.rules.RuleSet;
 import coop.cirrane.node.policy.rules.Verdict;
 import java.util.ArrayDeque;
@@ -52,6 +53,7 @@ final class DeferredBallots {
   private final Queue<AwaitingPage> backlog = new ArrayDeque<>();
   private final Queue<AwaitingPage> oldBacklog = new ArrayDeque<>();
   private final SequencedSet<AwaitingPage> lateBacklog = new LinkedHashSet<>();
+  private final CostlyProposals costlyProposals;
   private RuleSet rules;
   private Optional<WebhookDispatcher> webhook;
 
@@ -80,6 +82,7 @@ final class DeferredBallots {
     index = new AwaitingIndex(thread::getElapsedMs, holds);
     sender = new ChoiceSender(thread, replica, index);
     loader = new PageLoader(thread, replica, this::addLoadedPage, this::hasLateCapacity);
+    costlyProposals = new CostlyProposals(thread, new CostlyEvaluator());
     this.origin = origin;
     webhook = createDispatcher();
   }
@@ -239,12 +242,17 @@ final class DeferredBallots {
   private void evaluateOldPage(AwaitingPage page, Predicate<State> isSelected) {
     page.unconditionalPositions.clear();
     evaluatePage(page, isSelected);
+    addWebhookBacklog(page);
+  }
+
+  private void addWebhookBacklog(AwaitingPage page) {
     if (page.hasState(State.WEBHOOK)) {
       webhook.ifPresent(dispatcher -> dispatcher.addBacklog(page, 0));
     }
   }
 
   private void evaluatePage(AwaitingPage page, Predicate<State> isSelected) {
+    var pageBudget = new PageBudget();
     boolean isReadable = true;
     for (int position = 0; position < page.size(); position++) {
       if (isSelected.test(page.getState(position))) {
@@ -253,14 +261,50 @@ final class DeferredBallots {
           isReadable = false;
           index.setState(page, position, State.RULES);
         } else {
-          evaluateProposal(page, position, proposal);
+          String memberId = proposal.proposal().memberId();
+          RuleBudget budget = pageBudget.startProposal(memberId);
+          evaluateProposal(page, position, proposal, budget);
+          if (!pageBudget.finishProposal(memberId, budget)) {
+            index.setState(page, position, State.RULES);
+            costlyProposals.addPosition(memberId, page, position);
+          }
         }
       }
     }
     sender.sendChoices();
-    if (isReadable) {
-      return;
+    if (!isReadable) {
+      retryUnreadablePage(page);
     }
+  }
+
+  private final class CostlyEvaluator implements CostlyProposals.Evaluator {
+    private boolean isReadable = true;
+
+    @Override
+    public void evaluatePosition(AwaitingPage page, int position, RuleBudget budget) {
+      if (isReadable && !page.isRemoved && page.getState(position) == State.RULES) {
+        SignedProposal proposal = page.findProposal(position);
+        isReadable = proposal != null;
+        if (proposal != null) {
+          evaluateProposal(page, position, proposal, budget);
+        }
+      }
+    }
+
+    @Override
+    public void finishPage(AwaitingPage page) {
+      sender.sendChoices();
+      if (!page.isRemoved) {
+        addWebhookBacklog(page);
+      }
+      if (!isReadable && !page.isRemoved) {
+        retryUnreadablePage(page);
+      }
+      isReadable = true;
+    }
+  }
+
+  private void retryUnreadablePage(AwaitingPage page) {
     if (page.openCount > 0 || page.hasUnsentChoice()) {
       thread.schedule(() -> addToBacklog(page), UNREADABLE_RETRY_MS);
     } else {
@@ -269,11 +313,16 @@ final class DeferredBallots {
     }
   }
 
-  private void evaluateProposal(AwaitingPage page, int position, SignedProposal proposal) {
+  /** Changes nothing if the rules exceed a partial {@code budget}. */
+  private void evaluateProposal(
+      AwaitingPage page, int position, SignedProposal proposal, RuleBudget budget) {
     Choice choice = votes.getChoice(proposal.id(), Optional.of(page.batch));
     if (choice == Choice.BLANK) {
       LedgerView view = index.createView(ledger, page, position, proposal);
-      Verdict verdict = rules.evaluate(proposal.proposal(), proposal.id(), view);
+      Verdict verdict = rules.evaluate(proposal.proposal(), proposal.id(), view, budget);
+      if (budget.isExceeded() && budget.isPartial()) {
+        return;
+      }
       ruleFailures.recordVerdict(rules, verdict, page.openedMs);
       verdict = HeldBallots.applyHold(page, position, verdict);
       choice = verdict.action().toChoice();
@@ -308,7 +357,7 @@ final class DeferredBallots {
       return false;
     }
     holds.removeHold(page, position);
-    boolean isQueued = page.hasState(State.RULES);
+    boolean isQueued = page.countState(State.RULES) > costlyProposals.countPositions(page);
     index.setState(page, position, State.RULES);
     if (!isQueued) {
       addToBacklog(page);

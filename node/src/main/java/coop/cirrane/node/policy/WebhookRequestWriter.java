@@ -9,6 +9,7 @@ import coop.cirrane.node.policy.rules.Action;
 import coop.cirrane.node.policy.rules.LedgerView;
 import coop.cirrane.node.policy.rules.PolicyInput;
 import coop.cirrane.node.policy.rules.PolicyJson;
+import coop.cirrane.node.policy.rules.RuleBudget;
 import coop.cirrane.node.policy.rules.RuleSet;
 import coop.cirrane.node.policy.rules.Verdict;
 import io.netty.buffer.ByteBuf;
@@ -53,6 +54,9 @@ final class WebhookRequestWriter {
   private List<PendingBallot> ballots = new ArrayList<>();
   private int itemCount;
 
+  /** The steps that the rules have taken for this request. */
+  private long stepCount;
+
   /** An object with the fields that precede the proposals, and the offenders that it lists. */
   private byte[] header = {};
 
@@ -95,6 +99,7 @@ final class WebhookRequestWriter {
     body.writeCharSequence(",\"proposals\":[", StandardCharsets.UTF_8);
     ballots = new ArrayList<>();
     itemCount = 0;
+    stepCount = 0;
   }
 
   WebhookRequest finishRequest() {
@@ -111,10 +116,14 @@ final class WebhookRequestWriter {
    * that they and the webhook see the same state of each key.
    */
   boolean addBallot(PendingBallot ballot, SignedProposal proposal, LedgerView view) {
-    if (itemCount > 0 && itemCount + proposal.proposal().changeCount() > MAX_ITEM_COUNT) {
+    if (itemCount > 0
+        && (itemCount + proposal.proposal().changeCount() > MAX_ITEM_COUNT
+            || stepCount > PageBudget.SHARED_STEP_COUNT)) {
       return false;
     }
-    List<PolicyInput> inputs = PolicyInput.createAll(proposal.proposal(), proposal.id(), view);
+    var budget = new RuleBudget();
+    List<PolicyInput> inputs =
+        PolicyInput.createAll(proposal.proposal(), proposal.id(), view, budget);
     List<Change> changes = new ArrayList<>(inputs.size());
     for (int index = 0; index < inputs.size(); index++) {
       RuleSet.ChangeVerdict change =
@@ -132,6 +141,7 @@ final class WebhookRequestWriter {
         ballot.verdict = ballot.verdict.combine(change.verdict());
       }
     }
+    stepCount += budget.getStepCount();
     if (changes.isEmpty()) {
       return true;
     }

@@ -17,6 +17,7 @@ final class Condition {
   private static final int MAX_EXPRESSION_LENGTH = 16_384;
   private static final int MAX_ITERATION_COUNT = 10_000;
   private static final int MAX_REGEX_PROGRAM_SIZE = 1_000;
+  private static final int CALL_STEP_COUNT = 2;
   private static final Cel CEL = createCel();
 
   private final CelRuntime.Program program;
@@ -55,12 +56,15 @@ final class Condition {
     return builder.build();
   }
 
-  /** Throws {@link IllegalArgumentException} if the evaluation fails or yields another type. */
+  /** Throws if the evaluation fails, exceeds the proposal's budget or yields another type. */
   boolean evaluate(RuleVariables variables) {
+    RuleBudget budget = variables.getBudget();
+    budget.chargeSteps(CALL_STEP_COUNT);
     Object result;
     try {
-      result = program.eval(variables);
+      result = program.trace(variables, (_, value) -> budget.chargeResult(value));
     } catch (CelEvaluationException e) {
+      budget.chargeFailure();
       throw new IllegalArgumentException(e.getMessage(), e);
     }
     if (result instanceof Boolean isMatch) {

@@ -36,6 +36,12 @@ final class JsonValues {
   /** Its digit i in base 3 selects the rounding of the inexact number i. */
   private int combination;
 
+  private final RuleBudget budget;
+
+  JsonValues(RuleBudget budget) {
+    this.budget = budget;
+  }
+
   /** Refuses duplicate keys, of which a rule and the value's consumer could read different ones. */
   static JsonNode parse(String name, String text) {
     try {
@@ -47,6 +53,7 @@ final class JsonValues {
 
   /** Returns a view, which converts an element when a rule reads it. */
   Object convert(JsonNode node) {
+    budget.chargeSteps(1 + (node.isObject() ? node.size() : node.size() / 8));
     return switch (node.getNodeType()) {
       case NULL -> NullValue.NULL_VALUE;
       case BOOLEAN -> node.booleanValue();
@@ -63,6 +70,7 @@ final class JsonValues {
       return node.intValue();
     }
     BigDecimal exact = node.decimalValue();
+    budget.chargeSteps(4 + exact.precision());
     // Adding 0.0 turns -0.0, which CEL orders below the integer 0, into 0.0.
     double nearest = exact.doubleValue() + 0.0;
     if (Math.abs(nearest) <= MAX_EXACT_INTEGER

@@ -16,6 +16,7 @@ public final class PolicyInput {
   private final Proposal proposal;
   private final Digest proposalId;
   private final LedgerView ledger;
+  private final RuleBudget budget;
   private final String type;
   private final String key;
   private final long expectedVersion;
@@ -28,7 +29,8 @@ public final class PolicyInput {
   private boolean isCurrentLoaded;
 
   /** Requires a proposal with one change. */
-  public PolicyInput(Proposal proposal, Digest proposalId, LedgerView ledger) {
+  public PolicyInput(Proposal proposal, Digest proposalId, LedgerView ledger, RuleBudget budget) {
+    this.budget = budget;
     this.proposal = proposal;
     this.proposalId = proposalId;
     this.ledger = ledger;
@@ -43,7 +45,9 @@ public final class PolicyInput {
       Digest proposalId,
       KeyChange change,
       boolean isFirstChange,
-      LedgerView ledger) {
+      LedgerView ledger,
+      RuleBudget budget) {
+    this.budget = budget;
     this.isFirstChange = isFirstChange;
     this.proposal = proposal;
     this.proposalId = proposalId;
@@ -56,12 +60,18 @@ public final class PolicyInput {
 
   /** Returns one input per change. */
   public static List<PolicyInput> createAll(Proposal proposal, Digest id, LedgerView ledger) {
+    return createAll(proposal, id, ledger, new RuleBudget());
+  }
+
+  /** Returns one input per change. They share {@code budget}. */
+  public static List<PolicyInput> createAll(
+      Proposal proposal, Digest id, LedgerView ledger, RuleBudget budget) {
     if (proposal.changeCount() == 1) {
-      return List.of(new PolicyInput(proposal, id, ledger));
+      return List.of(new PolicyInput(proposal, id, ledger, budget));
     }
     List<PolicyInput> inputs = new ArrayList<>(proposal.changeCount());
     for (KeyChange change : proposal.changes()) {
-      inputs.add(new PolicyInput(proposal, id, change, inputs.isEmpty(), ledger));
+      inputs.add(new PolicyInput(proposal, id, change, inputs.isEmpty(), ledger, budget));
     }
     return inputs;
   }
@@ -111,6 +121,10 @@ public final class PolicyInput {
 
   long getExpectedVersion() {
     return expectedVersion;
+  }
+
+  RuleBudget getBudget() {
+    return budget;
   }
 
   LedgerView getLedger() {

@@ -162,7 +162,13 @@ public final class RuleSet {
   }
 
   public Verdict evaluate(Proposal proposal, Digest proposalId, LedgerView ledger) {
-    List<PolicyInput> inputs = PolicyInput.createAll(proposal, proposalId, ledger);
+    return evaluate(proposal, proposalId, ledger, new RuleBudget());
+  }
+
+  /** Every condition fails once {@code budget} is exceeded. */
+  public Verdict evaluate(
+      Proposal proposal, Digest proposalId, LedgerView ledger, RuleBudget budget) {
+    List<PolicyInput> inputs = PolicyInput.createAll(proposal, proposalId, ledger, budget);
     Verdict verdict = evaluateChange(inputs.getFirst()).verdict();
     for (PolicyInput input : inputs.subList(1, inputs.size())) {
       verdict = verdict.combine(evaluateChange(input).verdict());

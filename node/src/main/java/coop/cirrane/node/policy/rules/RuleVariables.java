@@ -50,6 +50,10 @@ final class RuleVariables implements CelVariableResolver {
     this.input = input;
   }
 
+  RuleBudget getBudget() {
+    return input.getBudget();
+  }
+
   @Override
   public Optional<Object> find(String name) {
     Proposal proposal = input.getProposal();
@@ -99,6 +103,7 @@ final class RuleVariables implements CelVariableResolver {
   }
 
   private Optional<KeyValue> readCurrent() {
+    getBudget().chargeSteps(hasReadCurrent ? 0 : RuleBudget.READ_STEP_COUNT);
     hasReadCurrent = true;
     return input.findCurrent();
   }
@@ -116,7 +121,8 @@ final class RuleVariables implements CelVariableResolver {
   }
 
   private Object parseJson(String name, String text) {
-    json = json != null ? json : new JsonValues();
+    json = json != null ? json : new JsonValues(getBudget());
+    getBudget().chargeSteps(text.length() / 2);
     return json.convert(JsonValues.parse(name, text));
   }
 

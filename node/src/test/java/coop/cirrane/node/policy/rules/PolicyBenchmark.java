@@ -6,11 +6,46 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs only on request: {@code bin/test -pl node -am -Dtest=PolicyBenchmark}. */
 class PolicyBenchmark {
+  /** Calibrates {@link RuleBudget}: each line's time, divided by its steps, is that of a step. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "value.exists(row, row.price > 500); 1",
+        "value.exists(row, row.price > 500); {\"price\":1}",
+        "value.exists(row, row > 500); 0.123456789",
+        "value.exists(row, value[0] > 500); 1",
+        "value.all(row, !(-row in value)); 1",
+        "value.map(row, row * 2.0).size() == 0; 1",
+        "value.exists(row, row.matches('^(north|south)/[a-z]+/.*x$')); \"north/feeder/1\""
+      })
+  void measureSteps(String condition, String row, @TempDir Path directory) throws IOException {
+    String text = "version: 2\nrules: [{when: \"%s\", vote: no}]".formatted(condition);
+    RuleSet rules = PolicyFile.load(Files.writeString(directory.resolve("policy.yaml"), text));
+    String value = Collections.nCopies(800, row).toString();
+    Proposal proposal =
+        FixedView.createProposal(OptionalLong.empty(), new KeyChange("tariff", "k", value));
+    var ledger = new FixedView(Optional.empty());
+    var budget = new RuleBudget();
+    var _ = rules.evaluate(proposal, Digest.ZERO, ledger, budget);
+    printCost(
+        "%s on %s, %d steps".formatted(condition, row, budget.getStepCount()),
+        50,
+        () -> rules.evaluate(proposal, Digest.ZERO, ledger).action() != Action.YES);
+  }
+
   @Test
   void measureExamplePolicy() throws IOException {
     RuleSet rules = PolicyFile.load(RuleSetTest.EXAMPLE_PATH);

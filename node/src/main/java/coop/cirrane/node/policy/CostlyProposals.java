@@ -1,0 +1,110 @@
+package coop.cirrane.node.policy;
+
+import coop.cirrane.node.policy.rules.RuleBudget;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+
+/**
+ * The positions on which the rules exceeded their {@link PageBudget}. It evaluates them in short
+ * tasks, always for the member that has used the fewest steps, and pauses after each task for about
+ * as long as it took. The policy thread owns it.
+ */
+final class CostlyProposals {
+  /** A task starts no further proposal after this count. */
+  private static final int TASK_STEP_COUNT = PageBudget.SHARED_STEP_COUNT;
+
+  private static final int STEPS_PER_MS = 20_000;
+
+  /** Reading and decoding a proposal. */
+  private static final int PROPOSAL_STEP_COUNT = 1_000;
+
+  /** Evaluates the rules on positions of the pages. */
+  interface Evaluator {
+    /** Does nothing if the position no longer awaits the rules. */
+    void evaluatePosition(AwaitingPage page, int position, RuleBudget budget);
+
+    /** Follows a task's last position of {@code page}, and sends the choices. */
+    void finishPage(AwaitingPage page);
+  }
+
+  private static final class MemberQueue {
+    final String memberId;
+    final SequencedMap<AwaitingPage, BitSet> positionsByPage = new LinkedHashMap<>();
+    long stepCount;
+
+    MemberQueue(String memberId, long stepCount) {
+      this.memberId = memberId;
+      this.stepCount = stepCount;
+    }
+  }
+
+  private final PolicyThread thread;
+  private final Evaluator evaluator;
+  private final Map<String, MemberQueue> queues = new LinkedHashMap<>();
+  private final Map<AwaitingPage, Integer> positionCounts = new HashMap<>();
+
+  /** A member that joins starts level with the one that was served last. */
+  private long servedStepCount;
+
+  private boolean isScheduled;
+
+  CostlyProposals(PolicyThread thread, Evaluator evaluator) {
+    this.thread = thread;
+    this.evaluator = evaluator;
+  }
+
+  void addPosition(String memberId, AwaitingPage page, int position) {
+    BitSet positions =
+        queues
+            .computeIfAbsent(memberId, _ -> new MemberQueue(memberId, servedStepCount))
+            .positionsByPage
+            .computeIfAbsent(page, _ -> new BitSet());
+    if (!positions.get(position)) {
+      positions.set(position);
+      positionCounts.merge(page, 1, Integer::sum);
+    }
+    if (!isScheduled) {
+      isScheduled = true;
+      thread.execute(this::runTask);
+    }
+  }
+
+  int countPositions(AwaitingPage page) {
+    return positionCounts.getOrDefault(page, 0);
+  }
+
+  private void runTask() {
+    isScheduled = !queues.isEmpty();
+    if (!isScheduled) {
+      return;
+    }
+    MemberQueue queue =
+        Collections.min(queues.values(), Comparator.comparingLong(found -> found.stepCount));
+    servedStepCount = queue.stepCount;
+    AwaitingPage page = queue.positionsByPage.firstEntry().getKey();
+    BitSet positions = queue.positionsByPage.firstEntry().getValue();
+    long stepCount = 0;
+    while (!positions.isEmpty() && stepCount < TASK_STEP_COUNT) {
+      int position = positions.nextSetBit(0);
+      positions.clear(position);
+      positionCounts.computeIfPresent(page, (_, count) -> count > 1 ? count - 1 : null);
+      RuleBudget budget = new RuleBudget();
+      evaluator.evaluatePosition(page, position, budget);
+      stepCount += PROPOSAL_STEP_COUNT + budget.getStepCount();
+    }
+    queue.stepCount += stepCount;
+    if (positions.isEmpty()) {
+      queue.positionsByPage.remove(page);
+    }
+    if (queue.positionsByPage.isEmpty()) {
+      queues.remove(queue.memberId);
+    }
+    evaluator.finishPage(page);
+    thread.schedule(this::runTask, stepCount / STEPS_PER_MS);
+  }
+}

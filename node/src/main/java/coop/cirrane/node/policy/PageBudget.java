@@ -1,0 +1,35 @@
+package coop.cirrane.node.policy;
+
+import coop.cirrane.node.policy.rules.RuleBudget;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The steps that the rules may take in one pass over a page, on the replica thread or the policy
+ * thread. A proposal that exceeds its part waits in {@link CostlyProposals}.
+ */
+final class PageBudget {
+  /** Each proposal has these, which cover a few simple rules. */
+  static final int OWN_STEP_COUNT = 128;
+
+  /** One member's proposals get at most half of these. */
+  static final int SHARED_STEP_COUNT = 400_000;
+
+  private final Map<String, Long> sharedStepCounts = new HashMap<>();
+  private long remainingStepCount = SHARED_STEP_COUNT;
+
+  RuleBudget startProposal(String memberId) {
+    long shareCount = SHARED_STEP_COUNT / 2 - sharedStepCounts.getOrDefault(memberId, 0L);
+    return new RuleBudget(OWN_STEP_COUNT + Math.min(shareCount, remainingStepCount));
+  }
+
+  /** Returns false if the verdict that was computed under {@code budget} must be discarded. */
+  boolean finishProposal(String memberId, RuleBudget budget) {
+    long stepCount = budget.getStepCount() - OWN_STEP_COUNT;
+    if (stepCount > 0) {
+      sharedStepCounts.merge(memberId, stepCount, Long::sum);
+      remainingStepCount -= stepCount;
+    }
+    return !budget.isExceeded();
+  }
+}
