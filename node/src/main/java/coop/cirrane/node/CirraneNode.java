@@ -259,6 +259,7 @@ public final class CirraneNode implements AutoCloseable {
         .register(api.getRouter());
     new PolicyDiffRoute(config.nodeId(), policy, api.getGateway()).register(api.getRouter());
     startBoard();
+    transport.finishRegistration();
 
     replicaThread.execute(() -> startReplica(journalRecords, storedBlocks));
     policy.start();

@@ -1,5 +1,6 @@
 package coop.cirrane.node.api;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.consensus.collect.FairQueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -10,14 +11,30 @@ import java.util.Optional;
 final class BlockingFairQueue<K, T> {
   private final FairQueue<K, T> queue = new FairQueue<>(ArrayDeque::new);
   private final int turnSize;
+  private boolean isClosed;
 
   BlockingFairQueue(int turnSize) {
     this.turnSize = turnSize;
   }
 
-  synchronized void add(K flow, T item) {
-    queue.add(flow, item);
-    notifyAll();
+  /** Returns false after {@link #close}. */
+  @CanIgnoreReturnValue
+  synchronized boolean add(K flow, T item) {
+    if (!isClosed) {
+      queue.add(flow, item);
+      notifyAll();
+    }
+    return !isClosed;
+  }
+
+  /** Refuses further items, and returns the remaining ones. */
+  synchronized List<T> close() {
+    isClosed = true;
+    List<T> remaining = new ArrayList<>();
+    while (!queue.isEmpty()) {
+      remaining.addAll(queue.removeTurn(turnSize));
+    }
+    return remaining;
   }
 
   synchronized Optional<T> findOldest(K flow) {

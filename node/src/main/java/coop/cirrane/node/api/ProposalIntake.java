@@ -148,7 +148,7 @@ final class ProposalIntake implements AutoCloseable {
       report(submission, refusal);
     } else if (!isDelayed(submission)
         && queuedBytes.tryAcquire(submission.flow(), submission.computeCost())) {
-      queue.add(submission.flow(), submission);
+      enqueue(submission);
     } else {
       report(
           submission,
@@ -158,6 +158,12 @@ final class ProposalIntake implements AutoCloseable {
                   "too many proposals of member "
                       + proposal.memberId()
                       + " wait for a signature check")));
+    }
+  }
+
+  private void enqueue(Submission submission) {
+    if (!queue.add(submission.flow(), submission)) {
+      finishAll(List.of(submission), new RejectedExecutionException());
     }
   }
 
@@ -203,6 +209,9 @@ final class ProposalIntake implements AutoCloseable {
       }
     } catch (ExecutionException | RejectedExecutionException e) {
       finishAll(submissions, Objects.requireNonNullElse(e.getCause(), e));
+    } catch (InterruptedException e) {
+      finishAll(submissions, e);
+      throw e;
     }
     return mayBeUnavailable;
   }
@@ -252,6 +261,9 @@ final class ProposalIntake implements AutoCloseable {
               .get());
     } catch (ExecutionException | RejectedExecutionException e) {
       finishAll(verified, Objects.requireNonNullElse(e.getCause(), e));
+    } catch (InterruptedException e) {
+      finishAll(verified, e);
+      throw e;
     }
   }
 
@@ -373,7 +385,7 @@ final class ProposalIntake implements AutoCloseable {
   }
 
   private void repeatAll(List<Submission> submissions, boolean followsBarrier) {
-    submissions.forEach(each -> queue.add(each.flow(), each.createRepeat(followsBarrier)));
+    submissions.forEach(each -> enqueue(each.createRepeat(followsBarrier)));
   }
 
   private void finishAll(List<Submission> submissions, Throwable failure) {
@@ -391,8 +403,10 @@ final class ProposalIntake implements AutoCloseable {
     submission.listener().onResult(submission.proposal().id(), error);
   }
 
+  /** Answers every queued or later submission, since a request thread waits for each. */
   @Override
   public void close() {
+    finishAll(queue.close(), new RejectedExecutionException());
     thread.interrupt();
     Uninterruptibles.joinUninterruptibly(thread);
   }

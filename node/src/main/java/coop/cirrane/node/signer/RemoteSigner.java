@@ -3,6 +3,7 @@ package coop.cirrane.node.signer;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.base.Throwables;
 import com.google.common.io.Closeables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.consensus.ballotsigning.BallotRequest;
@@ -26,8 +27,10 @@ import coop.cirrane.node.signer.SignerProtocol.Reply;
 import coop.cirrane.node.signer.SignerProtocol.VoteRecords;
 import java.io.EOFException;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.net.Socket;
+import java.net.SocketException;
+import java.net.SocketTimeoutException;
+import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -114,7 +117,7 @@ public final class RemoteSigner implements SigningService {
     return signer;
   }
 
-  /** Retries a refused connection, because a signer that starts with its node may listen later. */
+  /** Retries until the signer answers, because one that starts with its node may listen later. */
   private Session openFirstSession() throws IOException {
     long startNs = System.nanoTime();
     while (true) {
@@ -127,13 +130,22 @@ public final class RemoteSigner implements SigningService {
                 + ": it closed the connection; its log has the cause",
             e);
       } catch (IOException | DecodingException e) {
-        if (!(e instanceof ConnectException) || hasElapsed(timeouts.startup(), startNs)) {
+        if (isAnswerOfSigner(e) || hasElapsed(timeouts.startup(), startNs)) {
           throw new IOException(
               "cannot connect to the signer at " + address + ": " + e.getMessage(), e);
         }
       }
       Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
     }
+  }
+
+  /** A proxy without its signer accepts the connection, and ends it during the handshake. */
+  private static boolean isAnswerOfSigner(Exception failure) {
+    Throwable cause = Throwables.getRootCause(failure);
+    return !(cause instanceof SocketException
+        || cause instanceof SocketTimeoutException
+        || cause instanceof UnknownHostException
+        || cause instanceof EOFException);
   }
 
   private Session openSession() throws IOException {

@@ -114,6 +114,7 @@ public final class PeerTransport implements AutoCloseable {
   private volatile Consumer<String> disconnectListener = _ -> {};
   private volatile Consumer<String> lossListener = _ -> {};
   private volatile Consumer<String> keyChangeListener = _ -> {};
+  private volatile boolean areChannelsRegistered;
   private final RateLimiter logLimiter = RateLimiter.create(5);
 
   /** Accepted connections without a hello, oldest first. */
@@ -162,6 +163,14 @@ public final class PeerTransport implements AutoCloseable {
         handlers.putIfAbsent(channel, handler) == null,
         "channel %s is already registered",
         channel);
+  }
+
+  /**
+   * Makes a frame of any other channel invalid input. Until then it may be for a service that has
+   * yet to start, as during the fetch of a checkpoint. Thread-safe.
+   */
+  public void finishRegistration() {
+    areChannelsRegistered = true;
   }
 
   /**
@@ -411,13 +420,16 @@ public final class PeerTransport implements AutoCloseable {
   /** Returns the action that delivers the frame on the replica thread. Thread-safe. */
   private Runnable decodeFrame(Peer peer, FrameDecoder.Payload payload) {
     metrics.receivedFrameCount.increment();
+    boolean isEveryChannelKnown = areChannelsRegistered;
     Handler handler =
         payload.channel() == Frame.CONTROL_CHANNEL
             ? (_, bytes) ->
                 duplicateGuard.onMessage(peer, ByteReader.decode(bytes, ControlMessage::read))
             : (peer.expectedNode == null ? handlers : responseHandlers).get(payload.channel());
     if (handler == null) {
-      return () -> reportInvalidInput(peer.id, "unknown channel " + payload.channel());
+      return isEveryChannelKnown
+          ? () -> reportInvalidInput(peer.id, "unknown channel " + payload.channel())
+          : () -> {};
     }
     try {
       Runnable delivery =

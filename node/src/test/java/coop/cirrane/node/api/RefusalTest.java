@@ -26,6 +26,7 @@ import java.net.InetAddress;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -98,6 +99,29 @@ class RefusalTest {
           (_, error) -> result.complete(error));
       return result.join().map(ApiError::code);
     }
+  }
+
+  @Test
+  void aClosedIntakeAnswersItsQueuedAndLaterSubmissions() {
+    NodeAccess node = cluster.getNode(0).createNodeAccess();
+    ReplicaGateway gateway = new ReplicaGateway(node);
+    ProposalIntake intake =
+        new ProposalIntake(
+            node,
+            gateway,
+            new NodeMonitor(node, gateway),
+            new Subscriptions(node.archive(), Runnable::run),
+            new ApiMetrics(node.meterRegistry()));
+    List<ErrorCode> codes = new ArrayList<>();
+    for (int count = 0; count < 2; count++) {
+      intake.submit(
+          InetAddress.getLoopbackAddress(),
+          "connection",
+          createProposal(600_000),
+          (_, error) -> codes.add(error.orElseThrow().code()));
+      intake.close();
+    }
+    assertEquals(List.of(ErrorCode.UNAVAILABLE, ErrorCode.UNAVAILABLE), codes);
   }
 
   @Test

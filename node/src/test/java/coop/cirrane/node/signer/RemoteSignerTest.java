@@ -23,6 +23,7 @@ import coop.cirrane.node.runtime.Resources;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -101,6 +102,39 @@ class RemoteSignerTest {
         () -> thread.getState() == Thread.State.TIMED_WAITING || connection.isDone());
     fixture.startServer();
     assertTrue(sign(connection.get(), 1).bls().isPresent());
+  }
+
+  @ParameterizedTest(name = "isReset={0}")
+  @ValueSource(booleans = {false, true})
+  void waitsForASignerBehindAProxyThatEndsTheHandshake(boolean isReset) throws Exception {
+    try (ServerSocket proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      var target =
+          new RemoteSignerConfig(
+              "127.0.0.1:" + proxy.getLocalPort(), fixture.remoteConfig.tlsKeyHash());
+      var connection =
+          new FutureTask<>(() -> fixture.connect(target, RemoteSigner.Timeouts.DEFAULT));
+      Thread.ofPlatform().start(connection);
+      proxy.setSoTimeout(15_000);
+      Socket first = resources.add(proxy.accept());
+      if (isReset) {
+        first.setSoLinger(true, 0);
+        first.close();
+      } else {
+        first.shutdownOutput();
+      }
+      Socket node = resources.add(proxy.accept());
+      Socket signer = resources.add(new Socket(InetAddress.getLoopbackAddress(), server.getPort()));
+      for (List<Socket> ends : List.of(List.of(node, signer), List.of(signer, node))) {
+        Thread.ofVirtual()
+            .start(
+                new FutureTask<>(
+                    () ->
+                        ends.getFirst()
+                            .getInputStream()
+                            .transferTo(ends.getLast().getOutputStream())));
+      }
+      assertTrue(sign(connection.get(), 1).bls().isPresent());
+    }
   }
 
   @Test

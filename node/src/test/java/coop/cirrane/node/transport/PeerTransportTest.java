@@ -196,6 +196,7 @@ class PeerTransportTest {
     Endpoint receiver = pair.get(0);
     List<Message> messages = new CopyOnWriteArrayList<>();
     receiver.handler = (_, payload) -> messages.add(ByteReader.decode(payload, Message::read));
+    receiver.transport.finishRegistration();
     Message valid = new Message.RelayAck(1, 2);
     pair.get(1).send("n0", new byte[] {99});
     pair.get(1).transport.send(List.of("n0"), CHANNEL + 1, valid);
@@ -204,6 +205,14 @@ class PeerTransportTest {
     assertEquals(List.of(valid), messages);
     assertEquals(2, receiver.getMetric("invalid.inputs"));
     assertEquals(1, receiver.getMetric("handshakes"));
+  }
+
+  @Test
+  void aFrameForAServiceThatHasNotStartedIsNoInvalidInput() throws IOException {
+    List<Endpoint> pair = startPair();
+    pair.get(1).transport.send(List.of("n0"), CHANNEL + 1, new Message.RelayAck(1, 2));
+    assertEquals("n1", pair.get(1).exchange("n0", pair.get(0)).peerId());
+    assertEquals(0, pair.get(0).getMetric("invalid.inputs"));
   }
 
   @Test
