@@ -22,6 +22,7 @@ final class Condition {
 
   private final CelRuntime.Program program;
   private final List<TypeReference> typeReferences;
+  private final List<Double> doubleLiterals;
 
   /** Throws {@link IllegalArgumentException} for a syntax or type error. */
   Condition(String expression) {
@@ -29,6 +30,7 @@ final class Condition {
       CelAbstractSyntaxTree tree = CEL.compile(expression, "when").getAst();
       program = CEL.createProgram(tree);
       typeReferences = TypeReference.listReferences(tree.getExpr());
+      doubleLiterals = DoubleArithmetic.listLiterals(tree.getExpr());
     } catch (CelValidationException | CelEvaluationException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
@@ -62,7 +64,10 @@ final class Condition {
     budget.chargeSteps(CALL_STEP_COUNT);
     Object result;
     try {
-      result = program.trace(variables, (_, value) -> budget.chargeResult(value));
+      doubleLiterals.forEach(literal -> variables.getNumbers().addExactNumber(literal));
+      result =
+          ScopedValue.where(DoubleArithmetic.VARIABLES, variables)
+              .call(() -> program.trace(variables, (_, value) -> budget.chargeResult(value)));
     } catch (CelEvaluationException e) {
       budget.chargeFailure();
       throw new IllegalArgumentException(e.getMessage(), e);

@@ -26,7 +26,6 @@ import java.util.TreeMap;
 final class JsonValues {
   static final int MAX_INEXACT_COUNT = 3;
 
-  private static final double MAX_EXACT_INTEGER = 0x1p53 - 1;
   private static final ObjectReader READER =
       Json.MAPPER.reader().with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
@@ -38,7 +37,11 @@ final class JsonValues {
 
   private final RuleBudget budget;
 
+  /** The numbers that the rules have read or computed under this combination. */
+  private ExactNumbers numbers;
+
   JsonValues(RuleBudget budget) {
+    numbers = new ExactNumbers(budget);
     this.budget = budget;
   }
 
@@ -67,27 +70,40 @@ final class JsonValues {
 
   private double convertNumber(JsonNode node) {
     if (node.isInt()) {
+      numbers.addExactNumber(node.intValue());
       return node.intValue();
     }
     BigDecimal exact = node.decimalValue();
     budget.chargeSteps(4 + exact.precision());
     // Adding 0.0 turns -0.0, which CEL orders below the integer 0, into 0.0.
     double nearest = exact.doubleValue() + 0.0;
-    if (Math.abs(nearest) <= MAX_EXACT_INTEGER
+    if (Math.abs(nearest) <= ExactNumbers.MAX_EXACT_INTEGER
         && BigDecimal.valueOf(nearest).compareTo(exact) == 0) {
+      numbers.addExactNumber(nearest);
       return nearest;
     }
     int index = inexactIndexes.computeIfAbsent(exact, _ -> inexactIndexes.size());
-    return switch (index < MAX_INEXACT_COUNT ? combination / IntMath.pow(3, index) % 3 : 0) {
-      case 0 -> nearest;
-      case 1 -> Math.nextDown(nearest);
-      default -> Math.nextUp(nearest) + 0.0;
-    };
+    double rounded =
+        switch (index < MAX_INEXACT_COUNT ? combination / IntMath.pow(3, index) % 3 : 0) {
+          case 0 -> nearest;
+          case 1 -> Math.nextDown(nearest);
+          default -> Math.nextUp(nearest) + 0.0;
+        };
+    numbers.addRoundedInput(rounded, exact);
+    return rounded;
+  }
+
+  ExactNumbers getNumbers() {
+    return numbers;
   }
 
   /** Returns false if every combination has been used. */
   boolean selectNextRounding() {
-    return hasTooManyInexactNumbers() || ++combination < IntMath.pow(3, inexactIndexes.size());
+    if (!hasTooManyInexactNumbers() && ++combination >= IntMath.pow(3, inexactIndexes.size())) {
+      return false;
+    }
+    numbers = new ExactNumbers(budget);
+    return true;
   }
 
   boolean hasTooManyInexactNumbers() {

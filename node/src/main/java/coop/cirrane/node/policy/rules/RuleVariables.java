@@ -121,9 +121,17 @@ final class RuleVariables implements CelVariableResolver {
   }
 
   private Object parseJson(String name, String text) {
-    json = json != null ? json : new JsonValues(getBudget());
     getBudget().chargeSteps(text.length() / 2);
-    return json.convert(JsonValues.parse(name, text));
+    return getJson().convert(JsonValues.parse(name, text));
+  }
+
+  private JsonValues getJson() {
+    json = json != null ? json : new JsonValues(getBudget());
+    return json;
+  }
+
+  ExactNumbers getNumbers() {
+    return getJson().getNumbers();
   }
 
   /** Returns whether any evaluated condition, true or false, has read the key's state. */

@@ -10,6 +10,7 @@ import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,9 +19,11 @@ import java.util.OptionalLong;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RuleSetTest {
   private static final FixedView LEDGER =
@@ -80,6 +83,22 @@ class RuleSetTest {
       value.exists(price, price < 0); [1e30, 2e30, 3e30]; YES
       value.exists(price, price < 0); [1e30, 2e30, 3e30, 4e30]; MANUAL
       value > 0; 1e99999999999; MANUAL
+      value > 1.13 * 1.1; 1.243; YES
+      value >= 1.10 * 1.1; 1.21; NO
+      value.a + value.b + value.c != 1.0; {"a": 0.7, "b": 0.2, "c": 0.1}; YES
+      value / 3.0 * 3.0 == value; 0.1; NO
+      value / 3.0 + value / 7.0 == value * 10.0 / 21.0; 1; NO
+      value.all(each, each / 7.0 < 1.0); [1, 2, 3, 4, 5, 6]; NO
+      value >= 1.0 / 3.0; 0.3333333333333333; MANUAL
+      1.0 / 3.0 <= value; 0.3333333333333333; MANUAL
+      value / 3.0 > 0.3333333333333333; 1; MANUAL
+      value + 1e-20 > 1; 1; MANUAL
+      value + 1e-20 - 1e-20 == value; 0.5; MANUAL
+      value * 1e-200 > 0; 1e-200; MANUAL
+      value.a + value.b == 1; {"a": 0.12345678901234567890123, "b": 0.87654321098765432109877}; NO
+      double(value) > 500; "500.00000000000000001"; MANUAL
+      value * 2.0 > 0; 1e999999999; MANUAL
+      value / 0.0 > 500; 1; NO
       """)
   void voteDependsOnlyOnTheExactNumber(String condition, String value, Action expected) {
     Verdict verdict = evaluate(condition, value);
@@ -274,5 +293,61 @@ class RuleSetTest {
     RuleSet rules = parse("version: 2\nrules: [{when: '" + condition + "', vote: yes}]");
     FixedView scheduled = FixedView.create("200", 1, OptionalLong.of(FixedView.NOW_MS + 1));
     assertEquals(expected, scheduled.evaluate(rules, createPrice("205", 3)).action());
+  }
+
+  @Test
+  void aPercentageLimitGivesTheVoteOfDecimalArithmetic() {
+    Random random = new Random(1);
+    RuleSet rules = createRules("(value.next - value.last) / value.last > value.limit / 100.0");
+    for (int count = 0; count < 3_000; count++) {
+      BigDecimal last = BigDecimal.valueOf(random.nextInt(1, 100_000), random.nextInt(5));
+      int limit = random.nextInt(1, 50);
+      int excess = random.nextInt(-1, 2);
+      BigDecimal next =
+          last.multiply(BigDecimal.valueOf(100 + limit, 2)).add(BigDecimal.valueOf(excess, 7));
+      String value = "{\"last\": %s, \"next\": %s, \"limit\": %d}".formatted(last, next, limit);
+      assertEquals(
+          excess > 0 ? Action.NO : Action.YES,
+          LEDGER.evaluate(rules, new KeyChange("tariff", "peak", value, 3)).action(),
+          value);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+      "node_ban,weight_change".contains(proposal_type);
+      "node-ban, weight_change".contains(proposal_type); node-ban
+      "node_ban/north".startsWith(proposal_type);
+      "north/node_ban".startsWith(proposal_type); north/node_ban
+      "north/node_ban".endsWith(proposal_type);
+      proposal_type.contains("_ban");
+      proposal_type in {"node_bann": 1, "weight_change": 2}; node_bann
+      {"node_bann": true}[proposal_type]; node_bann
+      ["node_bann", "weight_change"].exists(each, each == proposal_type); node_bann
+      ["node_", "wieght_"].exists(each, proposal_type.startsWith(each)); wieght_
+      ["a", "b"].exists(each, key == each && proposal_type == "node_ban");
+      """)
+  void onlyAMisspelledTypeIsUnknown(String condition, @Nullable String expected) {
+    assertEquals(
+        Stream.ofNullable(expected).toList(),
+        createRules(condition)
+            .bindTypes(List.of("node_ban", "weight_change"))
+            .listUnknownTypes()
+            .stream()
+            .map(RuleSet.UnknownType::type)
+            .toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"(proposal_type == 'bylwa') == false", "proposal_type == 'bylwa' ? false : true"})
+  void aMisspelledTypeCannotMakeARuleVoteYes(String condition) {
+    RuleSet rules =
+        parse("version: 2\nrules: [{vote: yes, when: \"" + condition + "\"}]")
+            .bindTypes(List.of("bylaw"));
+    assertEquals(Action.MANUAL, LEDGER.evaluate(rules, new KeyChange("bylaw", "a", "1")).action());
   }
 }
