@@ -112,6 +112,7 @@ final class AwaitingIndex {
   void defer(AwaitingPage page, int position, Verdict verdict) {
     setState(page, position, verdict.action() == Action.WEBHOOK ? State.WEBHOOK : State.OPERATOR);
     page.reasonIndexes[position] = (char) storeReason(verdict.reason());
+    page.awaitsValidFile |= verdict.awaitsValidFile();
     if (verdict.action() != Action.WEBHOOK) {
       holds.addHold(page, position, verdict);
     }
@@ -209,18 +210,26 @@ final class AwaitingIndex {
   /**
    * Forgets the pages that have had no open position for {@link #LATE_RETENTION_MS}. Until its last
    * deadline, one with an unsent choice stays, and one that matches {@code needsChoice} stays or,
-   * beyond {@link #MAX_RETAINED_LOAD}, goes to {@code postponePage}.
+   * beyond {@link #MAX_RETAINED_LOAD}, goes to {@code postponePage}. Any other that awaits a
+   * corrected policy goes to {@code postponeUntilReload}.
    */
   void removeClosedPages(
-      long ledgerTimeMs, Predicate<AwaitingPage> needsChoice, Consumer<AwaitingPage> postponePage) {
+      long ledgerTimeMs,
+      Predicate<AwaitingPage> needsChoice,
+      Consumer<AwaitingPage> postponePage,
+      Consumer<AwaitingPage> postponeUntilReload) {
     long nowMs = clockMs.getAsLong();
     while (!closedPages.isEmpty() && closedPages.firstEntry().getValue() <= nowMs) {
       AwaitingPage page = closedPages.firstEntry().getKey();
       int waitingCount = page.size() - page.countState(State.NONE);
       setRetainedLoad(page, LOAD_PER_PAGE + page.size() / POSITIONS_PER_LOAD + waitingCount);
-      if (page.lastDeadlineMs < ledgerTimeMs
-          || !(page.hasUnsentChoice() || needsChoice.test(page))) {
+      if (page.lastDeadlineMs < ledgerTimeMs) {
         removePage(page);
+      } else if (!page.hasUnsentChoice() && !needsChoice.test(page)) {
+        removePage(page);
+        if (page.awaitsValidFile) {
+          postponeUntilReload.accept(page);
+        }
       } else if (page.hasUnsentChoice() || retainedLoad <= MAX_RETAINED_LOAD) {
         closedPages.putLast(page, nowMs + LATE_RETENTION_MS);
       } else {

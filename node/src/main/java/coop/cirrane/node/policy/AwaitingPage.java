@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /**
- * The positions of one final page on which the replica has no choice, in about 3 bytes each. The
+ * The positions of one final page on which the replica has no choice, in about 11 bytes each. The
  * proposals stay in the ledger's packed batch. Only {@link AwaitingIndex} changes the states.
  */
 final class AwaitingPage {
@@ -57,6 +57,7 @@ final class AwaitingPage {
     }
   }
 
+  private final PageLayout layout;
   final PackedBatch batch;
   final long firstNumber;
   final long height;
@@ -75,6 +76,9 @@ final class AwaitingPage {
   /** The positions that stay with the operator or the board; see {@link HeldBallots}. */
   final BitSet heldPositions = new BitSet(0);
 
+  /** The positions that the policy at their opening no longer holds. */
+  final BitSet releasedPositions = new BitSet(0);
+
   /** The positions in the state {@link State#OPERATOR} on which only the board can vote. */
   final BitSet boardPositions = new BitSet(0);
 
@@ -90,12 +94,15 @@ final class AwaitingPage {
   /** What the page counts in {@link AwaitingIndex#MAX_RETAINED_LOAD}, or 0. */
   int retainedLoad;
 
+  /** Whether a position was left to the operator only until the policy file is corrected. */
+  boolean awaitsValidFile;
+
   boolean isListed;
   boolean isRemoved;
 
   /** Requires the replica thread. */
   AwaitingPage(PageView view) {
-    PageLayout layout = view.layout();
+    layout = view.layout();
     batch = view.batch();
     firstNumber = layout.firstNumber();
     height = batch.openingHeader().height();
@@ -115,6 +122,15 @@ final class AwaitingPage {
 
   long getEndNumber() {
     return firstNumber + size();
+  }
+
+  /** Returns the first deadline that is not before {@code timeMs}, or {@link Long#MAX_VALUE}. */
+  long findNextDeadlineMs(long timeMs) {
+    return layout.findNextDeadlineMs(timeMs);
+  }
+
+  boolean hasNearDeadline(long timeMs) {
+    return findNextDeadlineMs(timeMs) <= timeMs + DeferredBallots.URGENT_INTERVAL_MS;
   }
 
   State getState(int position) {

@@ -6,6 +6,7 @@ import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.range.ChoiceWords;
 import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.node.policy.AwaitingPage.State;
+import coop.cirrane.node.policy.rules.LedgerView;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,6 +22,7 @@ final class ChoiceSender {
 
   private final PolicyThread thread;
   private final ReplicaAccess replica;
+  private final LedgerView ledger;
   private final AwaitingIndex index;
 
   /** The pages with a choice that no call holds. */
@@ -31,7 +33,8 @@ final class ChoiceSender {
 
   private record PageChoices(AwaitingPage page, RangeChoices choices) {}
 
-  ChoiceSender(PolicyThread thread, ReplicaAccess replica, AwaitingIndex index) {
+  ChoiceSender(PolicyThread thread, ReplicaAccess replica, LedgerView ledger, AwaitingIndex index) {
+    this.ledger = ledger;
     this.thread = thread;
     this.replica = replica;
     this.index = index;
@@ -40,7 +43,7 @@ final class ChoiceSender {
   /** Requires that the position needs a choice. The caller then calls {@link #sendChoices}. */
   void addChoice(AwaitingPage page, int position, Choice choice) {
     index.setState(page, position, State.fromChoice(choice));
-    if (page.decidedPositions.get(position)) {
+    if (page.decidedPositions.get(position) && !page.hasNearDeadline(ledger.getTimeMs())) {
       pages.add(page);
     } else {
       pages.addFirst(page);

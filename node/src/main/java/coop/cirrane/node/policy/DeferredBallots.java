@@ -10,11 +10,9 @@ import coop.cirrane.node.policy.rules.RuleBudget;
 import coop.cirrane.node.policy.rules.RuleSet;
 import coop.cirrane.node.policy.rules.Verdict;
 import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.SequencedSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -28,13 +26,21 @@ final class DeferredBallots {
   /** An older page is part of a backlog, which is evaluated between the tasks of new ones. */
   private static final long MAX_FRESH_AGE_MS = 10_000;
 
-  /** An open page that is further from its opening and from its deadline is background work. */
+  /**
+   * A page that is further from its deadlines and, if open, from its opening is background work.
+   */
   static final long URGENT_INTERVAL_MS = 60_000;
+
+  /** During a pause of the background work, a page can arrive or get near its deadline. */
+  private static final long MAX_UNCHECKED_PAUSE_MS = 100;
 
   private static final long UNREADABLE_RETRY_MS = 5_000;
 
   /** From this many decided positions that wait for this node, further pages are postponed. */
   static final int MAX_LATE_BACKLOG = 8_192;
+
+  /** The same for pages near a deadline. */
+  private static final int MAX_URGENT_LATE_BACKLOG = 2 * MAX_LATE_BACKLOG;
 
   /** The pace at which the rules judge decided pages. A page counts as 32 more positions. */
   private static final int LATE_POSITIONS_PER_MS = 8;
@@ -51,8 +57,8 @@ final class DeferredBallots {
   private final WebhookRequest.Origin origin;
   private final RuleFailures ruleFailures;
   private final Queue<AwaitingPage> backlog = new ArrayDeque<>();
-  private final Queue<AwaitingPage> oldBacklog = new ArrayDeque<>();
-  private final SequencedSet<AwaitingPage> lateBacklog = new LinkedHashSet<>();
+  private final DeadlineQueue oldBacklog;
+  private final DeadlineQueue lateBacklog;
   private final CostlyProposals costlyProposals;
   private RuleSet rules;
   private Optional<WebhookDispatcher> webhook;
@@ -62,6 +68,7 @@ final class DeferredBallots {
 
   private boolean isBacklogScheduled;
   private boolean isBackgroundScheduled;
+  private long budgetPauseEndMs;
 
   DeferredBallots(
       PolicyThread thread,
@@ -80,8 +87,13 @@ final class DeferredBallots {
     this.holds = holds;
     holds.onRulesLoaded(rules);
     index = new AwaitingIndex(thread::getElapsedMs, holds);
-    sender = new ChoiceSender(thread, replica, index);
-    loader = new PageLoader(thread, replica, this::addLoadedPage, this::hasLateCapacity);
+    sender = new ChoiceSender(thread, replica, ledger, index);
+    oldBacklog = new DeadlineQueue(ledger::getTimeMs);
+    lateBacklog = new DeadlineQueue(ledger::getTimeMs);
+    budgetPauseEndMs = thread.getElapsedMs();
+    loader =
+        new PageLoader(
+            thread, replica, this::addLoadedPage, this::hasLateCapacity, ledger::getTimeMs);
     costlyProposals = new CostlyProposals(thread, new CostlyEvaluator());
     this.origin = origin;
     webhook = createDispatcher();
@@ -100,15 +112,17 @@ final class DeferredBallots {
   /** Takes a final page about which the replica has asked. */
   void addPage(BlankPositions blanks) {
     AwaitingPage page = blanks.page;
-    if (page.decidedPositions.cardinality() == page.size() && !hasLateCapacity()) {
+    if (page.decidedPositions.cardinality() == page.size()
+        && !hasLateCapacity(page.findNextDeadlineMs(ledger.getTimeMs()))) {
       loader.postponePage(page);
     } else {
       addLoadedPage(blanks);
     }
   }
 
-  private boolean hasLateCapacity() {
-    return index.countLateBacklog() < MAX_LATE_BACKLOG
+  private boolean hasLateCapacity(long deadlineMs) {
+    boolean isUrgent = deadlineMs <= ledger.getTimeMs() + URGENT_INTERVAL_MS;
+    return index.countLateBacklog() < (isUrgent ? MAX_URGENT_LATE_BACKLOG : MAX_LATE_BACKLOG)
         && index.countDecided(State.ANSWER) < AwaitingIndex.MAX_RETAINED_LOAD
         && rules.findLoadError().isEmpty();
   }
@@ -169,6 +183,7 @@ final class DeferredBallots {
     holds.onRulesLoaded(rules);
     close();
     webhook = createDispatcher();
+    loader.onRulesReplaced();
     stalePages.clear();
     stalePages.addAll(index.listOpenPages());
     for (AwaitingPage page : index.listClosedPages()) {
@@ -183,32 +198,41 @@ final class DeferredBallots {
   private void addToBacklog(AwaitingPage page) {
     long timeMs = ledger.getTimeMs();
     if (page.openCount > 0
-        && Math.min(timeMs - page.openedMs, page.lastDeadlineMs - timeMs) <= URGENT_INTERVAL_MS) {
+        && (timeMs - page.openedMs <= URGENT_INTERVAL_MS || page.hasNearDeadline(timeMs))) {
       backlog.add(page);
       scheduleBacklog();
       return;
     }
-    (page.openCount > 0 ? oldBacklog : lateBacklog).add(page);
+    (page.openCount > 0 ? oldBacklog : lateBacklog).addPage(page);
     if (!isBackgroundScheduled) {
       isBackgroundScheduled = true;
       thread.execute(this::evaluateBackgroundPage);
     }
   }
 
-  /** Old pages wait for the urgent ones, and decided pages for all that are open. */
+  /**
+   * Old pages wait for the urgent open ones, and decided pages for all that are open. A page near a
+   * deadline precedes those, and does not wait for the budget that it shares with a backfill.
+   */
   private void evaluateBackgroundPage() {
     isBackgroundScheduled = !oldBacklog.isEmpty() || !lateBacklog.isEmpty();
     if (!isBackgroundScheduled) {
       return;
     }
+    boolean isLate =
+        oldBacklog.isEmpty() || (lateBacklog.hasUrgentPage() && !oldBacklog.hasUrgentPage());
+    DeadlineQueue queue = isLate ? lateBacklog : oldBacklog;
+    long remainingPauseMs = queue.hasUrgentPage() ? 0 : budgetPauseEndMs - thread.getElapsedMs();
     long delayMs = POSITIONS_PER_PAGE / LATE_POSITIONS_PER_MS;
-    if (!isBacklogScheduled) {
-      boolean isLate = oldBacklog.isEmpty();
-      AwaitingPage page = isLate ? lateBacklog.removeFirst() : oldBacklog.remove();
-      long paceMs = isLate ? delayMs + page.countState(State.RULES) / LATE_POSITIONS_PER_MS : 0;
+    if (remainingPauseMs > 0) {
+      delayMs = Math.min(remainingPauseMs, MAX_UNCHECKED_PAUSE_MS);
+    } else if (!isBacklogScheduled) {
+      AwaitingPage page = queue.getFirstPage();
+      queue.removeFirstPage();
+      delayMs = isLate ? delayMs + page.countState(State.RULES) / LATE_POSITIONS_PER_MS : 0;
       long pauseMs =
           thread.runBackgroundStep(() -> evaluateOldPage(page, state -> state == State.RULES));
-      delayMs = Math.max(paceMs, pauseMs);
+      budgetPauseEndMs = thread.getElapsedMs() + pauseMs;
     }
     if (delayMs == 0) {
       thread.execute(this::evaluateBackgroundPage);
@@ -309,7 +333,7 @@ final class DeferredBallots {
       thread.schedule(() -> addToBacklog(page), UNREADABLE_RETRY_MS);
     } else {
       index.removePage(page);
-      loader.postponePage(page);
+      loader.postponeUnreadablePage(page);
     }
   }
 
@@ -319,6 +343,8 @@ final class DeferredBallots {
     Choice choice = votes.getChoice(proposal.id(), Optional.of(page.batch));
     if (choice == Choice.BLANK) {
       LedgerView view = index.createView(ledger, page, position, proposal);
+      holds.holdByOpeningPolicy(
+          page, position, proposal, view, budget.isPartial() ? budget : new RuleBudget());
       Verdict verdict = rules.evaluate(proposal.proposal(), proposal.id(), view, budget);
       if (budget.isExceeded() && budget.isPartial()) {
         return;
@@ -339,14 +365,15 @@ final class DeferredBallots {
    * evaluated here, since a backlog or a reload may not have reached it.
    */
   boolean isReserved(AwaitingPage page, int position) {
+    SignedProposal proposal = AwaitingPage.readProposal(page.batch, position);
+    LedgerView view = index.createView(ledger, page, position, proposal);
+    holds.holdByOpeningPolicy(page, position, proposal, view, new RuleBudget());
     if (page.heldPositions.get(position) && page.boardPositions.get(position)) {
       return true;
     }
     if (!holds.hasBoard()) {
       return false;
     }
-    SignedProposal proposal = AwaitingPage.readProposal(page.batch, position);
-    LedgerView view = index.createView(ledger, page, position, proposal);
     Verdict verdict = rules.evaluate(proposal.proposal(), proposal.id(), view);
     return verdict.action() == Action.BOARD || verdict.mayBeReserved();
   }
@@ -369,7 +396,11 @@ final class DeferredBallots {
   void processTimers() {
     holds.writeHolds();
     holds.removeExpiredRows(ledger.getTimeMs());
-    index.removeClosedPages(ledger.getTimeMs(), this::awaitsAutomaticChoice, loader::postponePage);
+    index.removeClosedPages(
+        ledger.getTimeMs(),
+        this::awaitsAutomaticChoice,
+        loader::postponePage,
+        loader::postponeUntilReload);
     loader.resumeLoading();
     webhook.ifPresent(WebhookDispatcher::processTimers);
   }

@@ -3,8 +3,11 @@ package coop.cirrane.node.policy;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.node.policy.rules.Action;
+import coop.cirrane.node.policy.rules.LedgerView;
+import coop.cirrane.node.policy.rules.RuleBudget;
 import coop.cirrane.node.policy.rules.RuleSet;
 import coop.cirrane.node.policy.rules.Verdict;
 import coop.cirrane.node.storage.database.DurableRows;
@@ -16,12 +19,11 @@ import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntSupplier;
 
 /**
- * Remembers which open ballots have awaited the operator or the board, so that no later policy
- * casts them before a release. One row per page is on disk until its last deadline. The policy
- * thread owns it.
+ * Remembers which ballots have awaited the operator or the board, so that no later policy casts
+ * them before a release. One row per page is on disk until its last deadline. The policy thread
+ * owns it.
  */
 final class HeldBallots implements AutoCloseable {
   static final String DIRECTORY_NAME = "held-ballots.db";
@@ -32,12 +34,15 @@ final class HeldBallots implements AutoCloseable {
   private static final int MAX_DELETIONS_PER_STEP = 4_096;
 
   private final DurableRows rows;
-  private final IntSupplier getVoterNumber;
+  private final ProposalLocator locator;
+  private final PolicyHistory history;
   private final Set<AwaitingPage> changedPages = new LinkedHashSet<>();
   private long cleanedUntilMs;
 
-  HeldBallots(Path dataDirectory, IntSupplier getVoterNumber) throws IOException {
-    this.getVoterNumber = getVoterNumber;
+  HeldBallots(Path dataDirectory, ProposalLocator locator, PolicyHistory history)
+      throws IOException {
+    this.locator = locator;
+    this.history = history;
     rows =
         new DurableRows(
             dataDirectory.resolve(DIRECTORY_NAME),
@@ -60,10 +65,14 @@ final class HeldBallots implements AutoCloseable {
       DurableRows.checkVersion(reader);
       BitSet heldPositions = BitSet.valueOf(reader.readBytes(Limits.MAX_BATCH_SIZE));
       BitSet boardPositions = BitSet.valueOf(reader.readBytes(Limits.MAX_BATCH_SIZE));
-      // The rows of earlier releases end before the voter number.
-      if (!reader.hasRemaining() || reader.readInt() == getVoterNumber.getAsInt()) {
-        page.heldPositions.or(heldPositions);
-        page.boardPositions.or(boardPositions);
+      // The rows of earlier releases end here.
+      if (reader.hasRemaining() && reader.readInt() != locator.getVoterNumber()) {
+        return;
+      }
+      page.heldPositions.or(heldPositions);
+      page.boardPositions.or(boardPositions);
+      if (reader.hasRemaining()) {
+        page.releasedPositions.or(BitSet.valueOf(reader.readBytes(Limits.MAX_BATCH_SIZE)));
       }
     }
   }
@@ -78,10 +87,30 @@ final class HeldBallots implements AutoCloseable {
     if (isBoard) {
       page.boardPositions.set(position);
     }
-    if (!page.decidedPositions.get(position)) {
-      page.heldPositions.set(position);
-      changedPages.add(page);
+    page.heldPositions.set(position);
+    changedPages.add(page);
+  }
+
+  /**
+   * Holds a position that the policy at its opening left to people, as this node would have if it
+   * had judged it then. Holds nothing if that policy exceeds a partial {@code budget}.
+   */
+  void holdByOpeningPolicy(
+      AwaitingPage page,
+      int position,
+      SignedProposal proposal,
+      LedgerView view,
+      RuleBudget budget) {
+    if (page.heldPositions.get(position) || page.releasedPositions.get(position)) {
+      return;
     }
+    history
+        .findReplacedRules(page.openedMs, locator.replica()::listTypeNames)
+        .filter(_ -> locator.wasVoterAtOpening(page.batch))
+        .map(rules -> rules.evaluate(proposal.proposal(), proposal.id(), view, budget))
+        .filter(verdict -> verdict.action() == Action.MANUAL || verdict.action() == Action.BOARD)
+        .filter(_ -> !(budget.isExceeded() && budget.isPartial()))
+        .ifPresent(verdict -> addHold(page, position, verdict));
   }
 
   /** Returns what becomes of the rules' verdict on a position that can be held. */
@@ -103,6 +132,7 @@ final class HeldBallots implements AutoCloseable {
   void removeHold(AwaitingPage page, int position) {
     page.heldPositions.clear(position);
     page.boardPositions.clear(position);
+    page.releasedPositions.set(position);
     changedPages.add(page);
   }
 
@@ -134,7 +164,8 @@ final class HeldBallots implements AutoCloseable {
             .writeByte(DurableRows.ROW_VERSION)
             .writeBytes(page.heldPositions.toByteArray())
             .writeBytes(page.boardPositions.toByteArray())
-            .writeInt(getVoterNumber.getAsInt())
+            .writeInt(locator.getVoterNumber())
+            .writeBytes(page.releasedPositions.toByteArray())
             .toBytes());
   }
 

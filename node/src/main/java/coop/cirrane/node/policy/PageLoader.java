@@ -1,6 +1,7 @@
 package coop.cirrane.node.policy;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.MinMaxPriorityQueue;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -8,16 +9,20 @@ import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.ledger.page.PageView;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 
 /**
  * Asks the replica for the blank positions of a page that {@link AwaitingIndex} does not hold. It
  * keeps the decided pages for which the index has no capacity as ranges of numbers, and loads them
- * in turn when it has. The policy thread owns it.
+ * in turn when it has, those near a deadline first. The policy thread owns it.
  */
 final class PageLoader {
   /** Beyond this count the ranges become one, and the pages between them are loaded too. */
@@ -28,19 +33,34 @@ final class PageLoader {
   /** The pause after the last range, or after the replica has had no answer. */
   private static final long ROUND_INTERVAL_MS = 5_000;
 
+  /** Beyond this count, the postponed pages with the latest deadlines only take their turn. */
+  private static final int MAX_DEADLINE_COUNT = 32_768;
+
+  private record PageDeadline(long number, long deadlineMs) {}
+
   private final PolicyThread thread;
   private final ReplicaAccess replica;
   private final Consumer<BlankPositions> addPage;
-  private final BooleanSupplier hasCapacity;
+  private final LongPredicate hasCapacity;
+  private final LongSupplier ledgerTimeMs;
+  private final Queue<PageDeadline> deadlines =
+      MinMaxPriorityQueue.orderedBy(Comparator.comparingLong(PageDeadline::deadlineMs))
+          .maximumSize(MAX_DEADLINE_COUNT)
+          .create();
+  private final RangeSet<Long> numbersAwaitingReload = TreeRangeSet.create();
   private final RangeSet<Long> postponedNumbers = TreeRangeSet.create();
   private long nextNumber;
+  private long nextRoundMs = Long.MIN_VALUE;
   private boolean isLoading;
 
+  /** {@code hasCapacity} tests whether the index takes a page with a certain next deadline. */
   PageLoader(
       PolicyThread thread,
       ReplicaAccess replica,
       Consumer<BlankPositions> addPage,
-      BooleanSupplier hasCapacity) {
+      LongPredicate hasCapacity,
+      LongSupplier ledgerTimeMs) {
+    this.ledgerTimeMs = ledgerTimeMs;
     this.thread = thread;
     this.replica = replica;
     this.addPage = addPage;
@@ -48,9 +68,29 @@ final class PageLoader {
   }
 
   void postponePage(AwaitingPage page) {
-    postponedNumbers.add(Range.closedOpen(page.firstNumber, page.getEndNumber()));
-    if (postponedNumbers.asRanges().size() > MAX_RANGE_COUNT) {
-      postponedNumbers.add(postponedNumbers.span());
+    addNumbers(postponedNumbers, page);
+    deadlines.add(
+        new PageDeadline(page.firstNumber, page.findNextDeadlineMs(ledgerTimeMs.getAsLong())));
+  }
+
+  /** The page waits for the next round, whatever its deadline, since its block is missing. */
+  void postponeUnreadablePage(AwaitingPage page) {
+    addNumbers(postponedNumbers, page);
+  }
+
+  void postponeUntilReload(AwaitingPage page) {
+    addNumbers(numbersAwaitingReload, page);
+  }
+
+  void onRulesReplaced() {
+    postponedNumbers.addAll(numbersAwaitingReload);
+    numbersAwaitingReload.clear();
+  }
+
+  private static void addNumbers(RangeSet<Long> numbers, AwaitingPage page) {
+    numbers.add(Range.closedOpen(page.firstNumber, page.getEndNumber()));
+    if (numbers.asRanges().size() > MAX_RANGE_COUNT) {
+      numbers.add(numbers.span());
     }
   }
 
@@ -60,22 +100,42 @@ final class PageLoader {
 
   /** Continues with the postponed pages, if the index has capacity. */
   void resumeLoading() {
-    if (isLoading || postponedNumbers.isEmpty() || !hasCapacity.getAsBoolean()) {
+    while (!deadlines.isEmpty() && !isPostponed(deadlines.element().number)) {
+      deadlines.remove();
+    }
+    if (isLoading || postponedNumbers.isEmpty()) {
       return;
     }
-    isLoading = true;
+    PageDeadline earliest = deadlines.peek();
+    if (earliest != null
+        && earliest.deadlineMs <= ledgerTimeMs.getAsLong() + DeferredBallots.URGENT_INTERVAL_MS) {
+      if (hasCapacity.test(earliest.deadlineMs)) {
+        deadlines.remove();
+        loadPostponedPage(earliest.number, _ -> {});
+      }
+    } else if (thread.getElapsedMs() >= nextRoundMs && hasCapacity.test(Long.MAX_VALUE)) {
+      continueRound();
+    }
+  }
+
+  private void continueRound() {
     Range<Long> range =
         Iterables.getFirst(
             postponedNumbers.subRangeSet(Range.atLeast(nextNumber)).asRanges(), null);
     if (range == null) {
       nextNumber = 0;
-      scheduleResumption(ROUND_INTERVAL_MS);
-      return;
+      nextRoundMs = thread.getElapsedMs() + ROUND_INTERVAL_MS;
+    } else {
+      loadPostponedPage(range.lowerEndpoint(), endNumber -> nextNumber = endNumber);
     }
+  }
+
+  private void loadPostponedPage(long number, LongConsumer onLoaded) {
+    isLoading = true;
     requestPage(
-        range.lowerEndpoint(),
+        number,
         endNumber -> {
-          nextNumber = endNumber.orElse(nextNumber);
+          endNumber.ifPresent(onLoaded);
           scheduleResumption(endNumber.isPresent() ? PAGE_INTERVAL_MS : ROUND_INTERVAL_MS);
         });
   }

@@ -1,5 +1,7 @@
 package coop.cirrane.node.policy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.annotations.VisibleForTesting;
 import coop.cirrane.consensus.host.PagePolicy;
 import coop.cirrane.consensus.host.ReplicaListener;
@@ -40,6 +42,9 @@ import java.util.Optional;
 public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoCloseable {
   private static final long TIMER_INTERVAL_MS = 500;
 
+  /** Stands for the absence of a policy. */
+  private static final String MANUAL_POLICY = "version: 2\ndefault: manual\n";
+
   /** Releases up to 0.3.0 listed in it the decided proposals that awaited the webhook. */
   static final String OBSOLETE_FILE_NAME = "policy-questions";
 
@@ -49,6 +54,7 @@ public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoClos
   private final Optional<PolicyWatcher> watcher;
   private final ManualVoteStore votes;
   private final ProposalLocator locator;
+  private final PolicyHistory history;
   private final RuleFailures ruleFailures = new RuleFailures();
   final DeferredBallots deferred;
   private final ManualVoting manualVoting;
@@ -105,7 +111,9 @@ public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoClos
     rules = fileRules.bindTypes(boundTypes);
     locator = new ProposalLocator(origin.nodeId(), replica);
     var ownVotes = new OwnVotes(votes, locator);
-    var holds = new HeldBallots(dataDirectory, locator::getVoterNumber);
+    history = new PolicyHistory(dataDirectory);
+    storePolicy();
+    var holds = new HeldBallots(dataDirectory, locator, history);
     deferred =
         new DeferredBallots(thread, replica, ledger, ownVotes, holds, ruleFailures, origin, rules);
     manualVoting = new ManualVoting(thread, locator, ledger, deferred, ownVotes);
@@ -170,6 +178,9 @@ public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoClos
     }
     boundTypes = types;
     fileRules = changed.orElse(fileRules);
+    if (changed.isPresent()) {
+      storePolicy();
+    }
     RuleSet bound = fileRules.bindTypes(types);
     if (changed.isPresent() || !bound.listUnknownTypes().equals(rules.listUnknownTypes())) {
       rules = bound;
@@ -177,6 +188,14 @@ public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoClos
       deferred.replaceRules(bound);
       publishHash();
     }
+  }
+
+  private void storePolicy() {
+    byte[] text = watcher.map(PolicyWatcher::getLoadedBytes).orElse(MANUAL_POLICY.getBytes(UTF_8));
+    history.addPolicy(
+        fileRules.findLoadError().isPresent() ? new byte[0] : text,
+        thread.getWallTimeMs(),
+        replica.finalizedState().get().timestampMs());
   }
 
   private void processTimers() {

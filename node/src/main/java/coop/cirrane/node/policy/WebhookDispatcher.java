@@ -61,7 +61,7 @@ final class WebhookDispatcher {
   private final WebhookClient client;
   private final WebhookRequestWriter writer;
   private final WebhookWindow window;
-  private final WebhookQueue queue = new WebhookQueue();
+  private final WebhookQueue queue;
   private final PendingAnswers pending;
   private final FailedBallots failed = new FailedBallots();
 
@@ -100,6 +100,7 @@ final class WebhookDispatcher {
     client = new WebhookClient(thread.getEventLoop(), endpoint);
     writer = new WebhookRequestWriter(origin, ledger, rules);
     window = new WebhookWindow(endpoint.maxRequestsInFlight());
+    queue = new WebhookQueue(ledger::getTimeMs);
     pending = new PendingAnswers(thread, index, sender);
     lastInheritedBlockMs = thread.getWallTimeMs() + MAX_CLOCK_OFFSET_MS;
   }

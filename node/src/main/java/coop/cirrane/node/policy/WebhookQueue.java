@@ -4,15 +4,14 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /**
  * The pages with positions to send to the webhook, in three classes: new pages, open proposals of a
- * backlog or a repeat, and decided proposals.
+ * backlog or a repeat, and decided proposals, by their deadlines.
  */
 final class WebhookQueue {
   private static final int MAX_PAGES_PER_REQUEST = 256;
@@ -24,7 +23,7 @@ final class WebhookQueue {
   private final Queue<Repeat> repeats =
       new PriorityQueue<>(Comparator.comparingLong(Repeat::dueMs));
   private final Set<AwaitingPage> repeatedPages = new HashSet<>();
-  private final SequencedSet<AwaitingPage> decidedPages = new LinkedHashSet<>();
+  private final DeadlineQueue decidedPages;
   private long nextDecidedMs = Long.MIN_VALUE;
 
   private record Repeat(AwaitingPage page, long dueMs) {}
@@ -34,6 +33,10 @@ final class WebhookQueue {
   interface Sink {
     /** Returns false if the request is full before the end of the page. */
     boolean addPositions(AwaitingPage page, boolean isDecided);
+  }
+
+  WebhookQueue(LongSupplier ledgerTimeMs) {
+    decidedPages = new DeadlineQueue(ledgerTimeMs);
   }
 
   void addNew(AwaitingPage page) {
@@ -47,7 +50,7 @@ final class WebhookQueue {
   }
 
   void addDecided(AwaitingPage page) {
-    decidedPages.add(page);
+    decidedPages.addPage(page);
   }
 
   /** Turns the new pages into a backlog, so that they delay no later one. */
@@ -91,10 +94,10 @@ final class WebhookQueue {
         }
       } else if (allowsDecided) {
         nextDecidedMs = nowMs + DECIDED_INTERVAL_MS;
-        if (!sink.addPositions(decidedPages.getFirst(), true)) {
+        if (!sink.addPositions(decidedPages.getFirstPage(), true)) {
           return;
         }
-        decidedPages.removeFirst();
+        decidedPages.removeFirstPage();
       } else {
         return;
       }

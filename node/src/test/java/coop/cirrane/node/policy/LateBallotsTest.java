@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.node.policy.ManualVoting.Result;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -187,6 +189,45 @@ class LateBallotsTest {
     }
     assertEquals(proposals.size(), Collections.frequency(listBallots(proposals), Choice.ABSTAIN));
     assertEquals(2 * loadedPageCount, fixture.journalReadCount);
+  }
+
+  private SignedProposal createProposal(long lifetimeMs) {
+    return fixture.network.createProposal(
+        List.of(new KeyChange(PolicyFixture.TYPE, "short", "1")),
+        "",
+        OptionalLong.empty(),
+        fixture.chain.getTimeMs() + lifetimeMs);
+  }
+
+  /** The backlog fills the memory, and a backfill leaves it one page in 3 s. */
+  @ParameterizedTest
+  @ValueSource(longs = {10_000, 64_000})
+  void aLateBallotNearItsDeadlinePrecedesABacklog(long lifetimeMs) throws IOException {
+    for (int count = 0; count < 40; count++) {
+      passPage(256);
+    }
+    restartWithPolicy(ABSTAIN_POLICY);
+    fixture.backgroundPauseMs = 3_000;
+    fixture.runTasks();
+    SignedProposal proposal = createProposal(lifetimeMs);
+    fixture.askAboutPage(fixture.passUnasked(proposal, createProposal(3_600_000)));
+    fixture.advanceTime(5_000);
+    fixture.commitEmptyBlock();
+    fixture.advanceTime(1_000);
+    assertEquals(Choice.ABSTAIN, fixture.getBallot(proposal));
+    assertTrue(fixture.ballots.size() <= 4 * 256, "got " + fixture.ballots.size());
+  }
+
+  @Test
+  void anOldOpenPageIsJudgedWhenItsFirstDeadlineGetsNear() throws IOException {
+    Stream.generate(fixture::commitProposal).limit(20).forEach(_ -> {});
+    SignedProposal proposal = createProposal(135_000);
+    fixture.commitPage(List.of(proposal, createProposal(3_600_000)));
+    fixture.advanceTime(DeferredBallots.URGENT_INTERVAL_MS);
+    restartWithPolicy(ABSTAIN_POLICY);
+    fixture.backgroundPauseMs = 3_000;
+    fixture.advanceTime(7_000);
+    assertEquals(Choice.ABSTAIN, fixture.getBallot(proposal));
   }
 
   @Test

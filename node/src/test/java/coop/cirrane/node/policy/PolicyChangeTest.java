@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -198,5 +199,79 @@ class PolicyChangeTest {
     fixture.commitEmptyBlock();
     fixture.restart();
     assertEquals(Result.RESERVED, fixture.castVote(proposal, Choice.NO));
+  }
+
+  @Test
+  void aBallotThatAwaitedTheBoardOnlyAfterTheOutcomeIsHeld() throws IOException {
+    fixture.reload(PolicyFixture.DEFERRING_POLICY);
+    SignedProposal proposal = fixture.createProposals(1).getFirst();
+    fixture.askAboutPage(fixture.passUnasked(proposal));
+    fixture.reload(RESERVE_ALL);
+    fixture.reload(APPROVE_ALL);
+    fixture.restart();
+    fixture.advanceTime(1_000);
+    assertEquals(Choice.BLANK, fixture.getBallot(proposal));
+    assertEquals(Result.RESERVED, fixture.castVote(proposal, Choice.YES));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void thePolicyAtTheOpeningHoldsABallotThatTheNodeHasNotJudged(boolean isDecided)
+      throws IOException {
+    fixture.reload(APPROVE_ALL + BOARD + "rules: [{when: key == 'bylaw', vote: board}]");
+    SignedProposal bylaw = fixture.createProposal(new KeyChange(PolicyFixture.TYPE, "bylaw", "1"));
+    SignedProposal tariff = fixture.createProposals(1).getFirst();
+    if (isDecided) {
+      fixture.passUnasked(bylaw, tariff);
+    } else {
+      fixture.chain.openProposals(bylaw, tariff);
+    }
+    fixture.advanceTime(1_000);
+    Files.writeString(fixture.policyFile, APPROVE_ALL);
+    fixture.restartEngine();
+    assertEquals(Result.RESERVED, fixture.castVote(bylaw, Choice.YES));
+    fixture.advanceTime(1_000);
+    assertEquals(Map.of(tariff.id(), Choice.YES), fixture.ballots);
+
+    assertTrue(fixture.releaseHold(bylaw));
+    fixture.restart();
+    fixture.advanceTime(1_000);
+    assertEquals(Choice.YES, fixture.getBallot(bylaw));
+  }
+
+  @Test
+  void aNewDiskHoldsWhatItsFirstPolicyLeavesToPeople() throws IOException {
+    SignedProposal proposal = fixture.createProposals(1).getFirst();
+    fixture.chain.openProposals(proposal);
+    fixture.advanceTime(1_000);
+    fixture.restartWithNewDisk();
+    fixture.reload(APPROVE_ALL);
+    fixture.askAgain();
+    fixture.advanceTime(1_000);
+    assertEquals(Choice.BLANK, fixture.getBallot(proposal));
+  }
+
+  /** Expected: no ballot. The node cannot tell this from a proposal that it has missed. */
+  @Test
+  void knownIssueANewDiskWithANewPolicyCastsABallotThatWasHeld() throws IOException {
+    SignedProposal proposal = fixture.commitProposal();
+    fixture.advanceTime(1_000);
+    Files.writeString(fixture.policyFile, APPROVE_ALL);
+    fixture.restartWithNewDisk();
+    fixture.askAgain();
+    fixture.advanceTime(1_000);
+    assertEquals(Choice.YES, fixture.getBallot(proposal));
+  }
+
+  @Test
+  void aCorrectedTypeDecidesALateBallotLongAfterTheOutcome() throws IOException {
+    fixture.reload(PolicyFixture.DEFERRING_POLICY);
+    SignedProposal proposal = fixture.commitProposal();
+    fixture.passWithoutThisNode(proposal);
+    fixture.advanceTime(3 * AwaitingIndex.LATE_RETENTION_MS);
+    assertEquals(0, fixture.engine.countPages() + fixture.journalReadCount);
+    fixture.reload(APPROVE_ALL);
+    fixture.advanceTime(1_000);
+    assertEquals(Choice.YES, fixture.getBallot(proposal));
   }
 }

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.io.MoreFiles;
 import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.core.ballot.Choice;
@@ -152,7 +153,21 @@ final class PolicyFixture implements AutoCloseable {
 
   /** Like {@link #restart}, with a replica whose scan has not begun. */
   void restartEngine() throws IOException {
+    restartWithout();
+  }
+
+  /** Like {@link #restartEngine}, without the holds and the earlier policies. */
+  void restartWithNewDisk() throws IOException {
+    restartWithout(HeldBallots.DIRECTORY_NAME, "policies");
+  }
+
+  private void restartWithout(String... directoryNames) throws IOException {
     engine.close();
+    for (String name : directoryNames) {
+      if (Files.exists(directory.resolve(name))) {
+        MoreFiles.deleteRecursively(directory.resolve(name));
+      }
+    }
     tasks.clear();
     replicaTasks.clear();
     timers.clear();
@@ -179,6 +194,24 @@ final class PolicyFixture implements AutoCloseable {
     PageView page = state.findPage(number).orElseThrow();
     assertEquals(0, engine.decidePage(page, page.listOpenPositions(), state).countBallots());
     runTasks();
+  }
+
+  /** Asks about the page of {@code number}, which a lagging replica has committed. */
+  void askAboutPage(long number) {
+    EngineState state = getState();
+    PageView page = state.findPage(number).orElseThrow();
+    assertEquals(0, engine.decidePage(page, listBlankPositions(page), state).countBallots());
+    runTasks();
+  }
+
+  /** The other nodes pass the proposals, without a call of the policy. Returns the first number. */
+  @CanIgnoreReturnValue
+  long passUnasked(SignedProposal... proposals) {
+    chain.advanceTime(20); // Earns the record's token.
+    long firstNumber = chain.openProposals(proposals);
+    chain.vote(firstNumber, "y".repeat(proposals.length), 1, 2, 3);
+    reportBlocks();
+    return firstNumber;
   }
 
   private Digest getId(long number) {

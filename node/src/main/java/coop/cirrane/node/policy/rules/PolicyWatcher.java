@@ -1,5 +1,7 @@
 package coop.cirrane.node.policy.rules;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -37,6 +39,11 @@ public final class PolicyWatcher {
     return isStable && !contents.equals(loadedContents)
         ? Optional.of(compile(contents))
         : Optional.empty();
+  }
+
+  /** Returns the contents that the last rules were compiled from. */
+  public byte[] getLoadedBytes() {
+    return requireNonNull(loadedContents).bytes().array();
   }
 
   private Contents readContents() {

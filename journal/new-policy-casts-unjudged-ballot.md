@@ -1,0 +1,23 @@
+# A new policy cast a ballot that the old one left to people
+
+**Found by** a model-run test of the documented steps. A proposal for the board passed while a node was down. The node started under the old policy, and later got
+`default: yes`, with which it cast an irrevocable late yes. The manual had also listed the general case as a limit: a node that was down at an opening used whichever policy it had on its return.
+
+**Cause.** A hold was written only when the node judged an open proposal. Decided proposals got none, and a proposal that the node had not reached, in a downtime, a backlog or
+the 500 ms before a sync, had nothing to show which policy it had opened under.
+
+| Option | Verdict |
+| --- | --- |
+| Hold decided positions too | Built, but it covers only what the node has judged |
+| Hold every proposal that opened before the policy was loaded | Not built. A restart with an edited file would leave every tariff of the downtime to the operator, and a wiped node all open proposals. |
+| **Keep the replaced policies, and hold what the one at the opening leaves to people** | Chosen, beside the holds, which still cover a webhook's `manual` and state that has changed |
+
+The files are named by the wall time of their load, since a node that starts does not know the present proposal number. A proposal that opens within the clocks' offset of a change can
+thus be judged by the neighboring policy. A release is stored, so that the old policy does not hold the ballot again. On a new disk the first policy also stands for the time before it.
+
+**What stays open.** A node that loses its disk and starts with a changed policy. Its blank tally looks the same whether the proposal awaited people or the node was down, and
+holding all such proposals would end a wiped node's unaided return. `PolicyChangeTest.knownIssueANewDiskWithANewPolicyCastsABallotThatWasHeld` shows it.
+
+**Cost.** One synced file per change of the policy. A proposal from before the last change is evaluated twice; any other costs one lookup in a sorted set.
+
+**Tests.** `PolicyChangeTest.aBallotThatAwaitedTheBoardOnlyAfterTheOutcomeIsHeld`, `thePolicyAtTheOpeningHoldsABallotThatTheNodeHasNotJudged`, `aNewDiskHoldsWhatItsFirstPolicyLeavesToPeople`.
