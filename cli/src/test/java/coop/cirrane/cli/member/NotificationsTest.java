@@ -42,6 +42,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -282,6 +283,13 @@ class NotificationsTest {
   private static HttpServer startReceiver(
       List<Notification> received, AtomicInteger status, AtomicInteger requestCount)
       throws IOException {
+    return startReceiver(received, _ -> status.get(), requestCount);
+  }
+
+  /** {@code selectStatus} gets the size of the request's body. */
+  private static HttpServer startReceiver(
+      List<Notification> received, IntUnaryOperator selectStatus, AtomicInteger requestCount)
+      throws IOException {
     HttpServer server =
         HttpServer.create(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -289,8 +297,9 @@ class NotificationsTest {
             "/",
             exchange -> {
               try (exchange) {
-                int code = status.get();
-                JsonNode body = Json.MAPPER.readTree(exchange.getRequestBody());
+                byte[] bytes = exchange.getRequestBody().readAllBytes();
+                int code = selectStatus.applyAsInt(bytes.length);
+                JsonNode body = Json.MAPPER.readTree(bytes);
                 if (code == 204) {
                   received.addAll(
                       List.of(
@@ -352,6 +361,51 @@ class NotificationsTest {
       assertFalse(listEvents(received).contains("deadline open/e/1"));
     } finally {
       Files.writeString(policyFile, policy);
+      server.stop(0);
+    }
+  }
+
+  @Test
+  void aRequestHasAtMostOneMebibyteAndIsHalvedAfterARefusal() throws IOException {
+    NotificationCursor start = createCursor();
+    List<SignedProposal> proposals =
+        IntStream.range(0, 70)
+            .mapToObj(
+                index -> cluster.createProposal("large/" + index, "\"" + "x".repeat(16_000) + "\""))
+            .toList();
+    proposals.stream()
+        .map(proposal -> client.propose(proposal, ApiCluster.TIMEOUT))
+        .toList()
+        .forEach(CompletableFuture::join);
+    List<Notification> received = new CopyOnWriteArrayList<>();
+    List<Integer> byteCounts = new CopyOnWriteArrayList<>();
+    HttpServer server =
+        startReceiver(
+            received,
+            byteCount -> {
+              byteCounts.add(byteCount);
+              return byteCount > 700_000 ? 413 : 204;
+            },
+            new AtomicInteger());
+    var config = cluster.getNode(2).getConfig();
+    String policy = Files.readString(config.policy().file());
+    try {
+      cluster.stopNode(2);
+      Files.writeString(config.dataDirectory().resolve("notification-cursor"), start.toString());
+      Files.writeString(
+          config.policy().file(),
+          policy
+              + "notifications: {url: 'http://localhost:%d/', key_prefix: large/}\n"
+                  .formatted(server.getAddress().getPort()));
+      cluster.startNodes(2);
+      TestSupport.waitUntil("the first request has arrived", () -> !byteCounts.isEmpty());
+      assertTrue(byteCounts.getFirst() <= 1 << 20, "byteCounts=" + byteCounts);
+      TestSupport.waitUntil(
+          "all outcomes have arrived",
+          () -> received.stream().filter(item -> item.event() == Event.OUTCOME).count() == 70);
+      assertEquals(70, received.stream().filter(item -> item.event() == Event.OPENED).count());
+    } finally {
+      Files.writeString(config.policy().file(), policy);
       server.stop(0);
     }
   }

@@ -37,8 +37,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Posts the notifications that the policy selects to its URL, in order and at least once: the
- * cursor on disk passes a page only after a response with status 2xx. It has a thread of the lowest
- * priority, which reads the history, and no queue.
+ * cursor on disk passes an event only after a response with status 2xx. It has a thread of the
+ * lowest priority, which reads the history, and no queue.
  */
 public final class NotificationPoster implements AutoCloseable {
   static final String CURSOR_FILE_NAME = "notification-cursor";
@@ -47,6 +47,11 @@ public final class NotificationPoster implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NotificationPoster.class);
   private static final long POLL_INTERVAL_MS = 1_000;
   private static final long MAX_RETRY_DELAY_MS = 16_000;
+
+  /** The default limit of nginx. A request with one event may be larger. */
+  private static final int MAX_BODY_BYTES = 1 << 20;
+
+  private static final int MIN_BODY_BYTES = 16 << 10;
 
   /** How far a leader's clock, which dates the blocks, may be behind this node's. */
   private static final long MAX_CLOCK_OFFSET_MS = 2_000;
@@ -71,6 +76,7 @@ public final class NotificationPoster implements AutoCloseable {
     final NotificationSettings settings;
     final HttpPoster poster;
     NotificationCursor cursor;
+    int maxBodyByteCount = MAX_BODY_BYTES;
 
     Subscription(NotificationSettings settings, HttpPoster poster, NotificationCursor cursor) {
       this.settings = settings;
@@ -136,8 +142,14 @@ public final class NotificationPoster implements AutoCloseable {
         new NotificationReader(
                 node.archive(), gateway, current.settings.selection(), current.cursor)
             .readConfirmedPage(QueryRunner.DIRECT, clock.millis());
-    if (!page.notifications().isEmpty()) {
-      postPage(current, page);
+    List<Notification> unsent = page.notifications();
+    while (!unsent.isEmpty()) {
+      List<Notification> sent = postFirstEvents(current, unsent);
+      unsent = unsent.subList(sent.size(), unsent.size());
+      if (!unsent.isEmpty()) {
+        current.cursor = sent.getLast().cursor();
+        saveCursor(current.cursor);
+      }
     }
     current.cursor = page.nextCursor();
     if (!page.notifications().isEmpty()
@@ -147,10 +159,32 @@ public final class NotificationPoster implements AutoCloseable {
     return page.hasMore();
   }
 
-  private void postPage(Subscription current, Notification.Page page) throws IOException {
+  /** Posts as many of {@code events} as fit into one request, at least one, and returns them. */
+  private List<Notification> postFirstEvents(Subscription current, List<Notification> events)
+      throws IOException {
+    int byteCount = encodeBody(List.of()).length;
+    int count = 0;
+    for (; count < events.size(); count++) {
+      byteCount += Json.toBytes(events.get(count)).length + ",".length();
+      if (count > 0 && byteCount > current.maxBodyByteCount) {
+        break;
+      }
+    }
+    byte[] body = encodeBody(events.subList(0, count));
+    int grownByteCount = current.maxBodyByteCount + current.maxBodyByteCount / 8;
+    // If this request fails, the cause may be the receiver's limit on its size or its duration.
+    current.maxBodyByteCount = Math.clamp(body.length / 2, MIN_BODY_BYTES, MAX_BODY_BYTES);
+    postBody(current, body);
+    current.maxBodyByteCount = Math.min(grownByteCount, MAX_BODY_BYTES);
+    return events.subList(0, count);
+  }
+
+  private byte[] encodeBody(List<Notification> events) {
+    return Json.toBytes(new Body(1, node.genesis().ledgerId(), node.nodeId(), events));
+  }
+
+  private void postBody(Subscription current, byte[] body) throws IOException {
     WebhookEndpoint endpoint = current.settings.endpoint();
-    byte[] body =
-        Json.toBytes(new Body(1, node.genesis().ledgerId(), node.nodeId(), page.notifications()));
     CompletableFuture<HttpPoster.Response> response =
         current.poster.post(body, true, endpoint.readToken(), endpoint.timeoutMs());
     runningRequest = response;
