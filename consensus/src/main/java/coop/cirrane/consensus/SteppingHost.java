@@ -9,14 +9,25 @@ import coop.cirrane.consensus.signing.SigningResult;
 import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.vote.EpochView;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** Runs each callback of a {@link Host} as one step of the {@link StepLoop}. */
 record SteppingHost(
-    Host host, Consumer<Runnable> runStep, Consumer<SigningRequest> onSigningRequest)
+    Host host,
+    Consumer<Runnable> runStep,
+    Consumer<SigningRequest> onSigningRequest,
+    AtomicInteger unansweredCount)
     implements Host {
+  /** A signer can be away for minutes, while the other nodes commit a hundred blocks a second. */
+  private static final int MAX_UNANSWERED_COUNT = 2_048;
+
+  SteppingHost(Host host, Consumer<Runnable> runStep, Consumer<SigningRequest> onSigningRequest) {
+    this(host, runStep, onSigningRequest, new AtomicInteger());
+  }
+
   @Override
   public long getMonotonicTimeMs() {
     return host.getMonotonicTimeMs();
@@ -60,12 +71,25 @@ record SteppingHost(
   @Override
   public void sign(SigningRequest request, Consumer<SigningResult> onResult) {
     onSigningRequest.accept(request);
-    host.sign(request, result -> runStep.accept(() -> onResult.accept(result)));
+    host.sign(request, countRequest(onResult));
   }
 
   @Override
   public void signBallot(BallotRequest request, Consumer<BallotResult> onResult) {
-    host.signBallot(request, result -> runStep.accept(() -> onResult.accept(result)));
+    host.signBallot(request, countRequest(onResult));
+  }
+
+  private <T> Consumer<T> countRequest(Consumer<T> onResult) {
+    unansweredCount.incrementAndGet();
+    return result -> {
+      unansweredCount.decrementAndGet();
+      runStep.accept(() -> onResult.accept(result));
+    };
+  }
+
+  @Override
+  public boolean isSignerBacklogged() {
+    return unansweredCount.get() >= MAX_UNANSWERED_COUNT;
   }
 
   @Override

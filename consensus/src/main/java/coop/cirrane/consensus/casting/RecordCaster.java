@@ -157,7 +157,7 @@ public final class RecordCaster {
     }
     ballots.isFenceRequired = false;
     EngineState tip = current.getTipState();
-    if (fence.isLatestIn(tip)) {
+    if (fence.isLatestIn(tip) && !isSignerBacklogged()) {
       for (PendingBlock pending : current.tree().getExecutedPath(tip.blockHash())) {
         fence.chain.addHeader(pending.block());
         ballots.collector.visitOpening(
@@ -166,6 +166,10 @@ public final class RecordCaster {
       ballots.signer.signDueRecords(current, tip);
       ballots.collector.scanIfDue();
     }
+  }
+
+  private boolean isSignerBacklogged() {
+    return getEpoch().context().replica.host().isSignerBacklogged();
   }
 
   /** Sends the unrecorded ballots to the leaders that lack them, or again if they are overdue. */
@@ -183,7 +187,9 @@ public final class RecordCaster {
   /** A head costs the signer a pairing, and it needs one only to shorten its journal. */
   public void runMaintenance() {
     if (ballots != null && fence.isConfirmed()) {
-      fence.chain.advanceHead();
+      if (!isSignerBacklogged()) {
+        fence.chain.advanceHead();
+      }
       ballots.records.runMaintenance(getEpoch());
     }
   }

@@ -127,7 +127,7 @@ final class SignerChain {
 
   /** Makes a child of the head, or of an added header, usable as an anchor. */
   void addHeader(Block block) {
-    if (head != null && addedHashes.add(block.hash())) {
+    if (head != null && !replica.host().isSignerBacklogged() && addedHashes.add(block.hash())) {
       sendRequest(new BallotRequest.AddHeader(block.header()));
     }
   }

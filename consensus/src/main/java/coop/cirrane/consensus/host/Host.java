@@ -52,6 +52,14 @@ public interface Host {
    */
   void signBallot(BallotRequest request, Consumer<BallotResult> onResult);
 
+  /**
+   * Returns whether so many requests await the signer that the replica must add none for each
+   * block. The replica wraps the host that it is given in one that counts them.
+   */
+  default boolean isSignerBacklogged() {
+    return false;
+  }
+
   /** Writes a block that is not final yet, and syncs it. */
   void storeBlock(SignedBlock block, Runnable onDurable);
 

@@ -126,7 +126,7 @@ public final class Voter {
 
   /** Signs every finalize and notarize vote that the rules allow now. */
   public void signDueVotes() {
-    if (!isEnabled()) {
+    if (!isEnabled() || context.replica.host().isSignerBacklogged()) {
       return;
     }
     certificates.findHighestNotarization().ifPresent(this::finalizeIfAllowed);

@@ -396,6 +396,11 @@ public final class SimulatedProcess implements NodeProcess, Host, ReplicaListene
     }
   }
 
+  /** Returns the requests that the signer has not begun. */
+  public int countQueuedSigningRequests() {
+    return pendingSignatures.size() + pendingBallots.size();
+  }
+
   private void startSigner() {
     if (!isSignerBusy) {
       isSignerBusy = true;
