@@ -167,6 +167,7 @@ public final class RocksDatabase implements AutoCloseable {
       closeResources();
       throw e;
     }
+    BackgroundThreads.countDatabase(1);
   }
 
   /**
@@ -192,6 +193,16 @@ public final class RocksDatabase implements AutoCloseable {
   /** On one core, flushes and compactions must yield to the replica. */
   private static final class BackgroundThreads {
     private static boolean isStarted;
+    private static int databaseCount;
+
+    /**
+     * A database runs one compaction at a time, which can take minutes, and stops its writes at 36
+     * files of level 0. With a thread for each, none waits for the compaction of another.
+     */
+    static synchronized void countDatabase(int difference) {
+      databaseCount += difference;
+      Env.getDefault().incBackgroundThreadsIfNeeded(databaseCount, Priority.LOW);
+    }
 
     /**
      * A native thread inherits the nice value of its creator. The library's own lower priority
@@ -367,6 +378,7 @@ public final class RocksDatabase implements AutoCloseable {
         List.copyOf(snapshotOptions).forEach(this::releaseSnapshot);
         handles.forEach(ColumnFamilyHandle::close);
         database.close();
+        BackgroundThreads.countDatabase(-1);
         closeResources();
       }
     } finally {
