@@ -26,6 +26,11 @@ public interface PackedBatch {
   /** Returns the distinct types that the proposal changes, without decoding it. */
   List<String> listTypes(int position);
 
+  /** What a batch knows of a proposal without reading it. */
+  record Outline(String memberId, List<String> types, int changeCount, int byteCount) {}
+
+  Outline getOutline(int position);
+
   /** Decodes a copy of the proposal's bytes, without hashing them. */
   SignedProposal getProposal(int position);
 

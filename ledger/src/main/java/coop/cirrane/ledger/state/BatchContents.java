@@ -131,6 +131,17 @@ public final class BatchContents implements PackedBatch {
   }
 
   @Override
+  public Outline getOutline(int position) {
+    BatchTerms loaded = getTerms();
+    BatchTerms.Category category = loaded.getCategory(position);
+    return new Outline(
+        category.memberId(),
+        category.types(),
+        loaded.getChangeCount(position),
+        loaded.getEncodedByteCount(position));
+  }
+
+  @Override
   public List<Digest> proveInclusion(int position) {
     return getTerms().getTree().proveInclusion(position);
   }

@@ -239,6 +239,10 @@ public final class BatchTerms implements Encodable {
     return byteCounts[position];
   }
 
+  public int getChangeCount(int position) {
+    return changeCounts[position];
+  }
+
   /** See {@link BallotLimits#getExtraWork}. */
   public int getExtraWork(int position) {
     return BallotLimits.getExtraWork(getCategory(position).types, changeCounts[position]);

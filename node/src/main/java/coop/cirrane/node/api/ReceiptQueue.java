@@ -9,9 +9,11 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The decisions of one stream that await a bundle. Those that {@link ReceiptPriority} defers get
@@ -29,8 +31,37 @@ final class ReceiptQueue {
 
   static final int MAX_FOLLOWING_COUNT = 2_048;
 
-  /** A decision, with the time at which this node learned of it. */
-  record Item(Entry entry, long decisionTimeNs, boolean isDeferred) {}
+  /** An entry takes 40 bytes per change, and a slow reader's queue can hold 65,536 of them. */
+  private static final int MAX_HELD_CHANGE_COUNT = 8;
+
+  /**
+   * A decision, with the time at which this node learned of it.
+   *
+   * @param proposalNumber -1 under rules versions 1 to 3
+   * @param entry null if it has many changes
+   */
+  record Item(
+      long ledgerIndex,
+      long epoch,
+      Digest proposalId,
+      Digest openingHash,
+      long proposalNumber,
+      @Nullable Entry entry,
+      long decisionTimeNs,
+      boolean isDeferred) {
+    static Item create(Entry entry, long decisionTimeNs, boolean isDeferred) {
+      Entry.Decision decision = ReceiptSender.getDecision(entry);
+      return new Item(
+          entry.index(),
+          entry.epoch(),
+          decision.proposalId(),
+          decision.openingHash(),
+          decision.count().map(Entry.Decision.Count::proposalNumber).orElse(-1L),
+          decision.furtherKeyVersions().size() < MAX_HELD_CHANGE_COUNT ? entry : null,
+          decisionTimeNs,
+          isDeferred);
+    }
+  }
 
   private final Queue<Item> newItems = new ArrayDeque<>();
   private final Queue<Item> deferredItems = new ArrayDeque<>();
@@ -48,9 +79,9 @@ final class ReceiptQueue {
     if (ReceiptPriority.isDeferred(waitMs)) {
       int deferredCount = deferredItems.size() + unsortedItems.size();
       backlogCount = deferredCount == 0 ? 1 : Math.max(backlogCount, deferredCount + 1);
-      unsortedItems.add(new Item(entry, decisionTimeNs, true));
+      unsortedItems.add(Item.create(entry, decisionTimeNs, true));
     } else {
-      newItems.add(new Item(entry, decisionTimeNs, false));
+      newItems.add(Item.create(entry, decisionTimeNs, false));
     }
   }
 
@@ -67,7 +98,7 @@ final class ReceiptQueue {
   /** Returns the items of the next bundle, or none. */
   List<Item> takeBundle(boolean allowsDeferred) {
     if (allowsDeferred && deferredItems.isEmpty()) {
-      unsortedItems.sort(Comparator.comparingLong(ReceiptQueue::getProposalNumber));
+      unsortedItems.sort(Comparator.comparingLong(Item::proposalNumber));
       deferredItems.addAll(unsortedItems);
       unsortedItems.clear();
     }
@@ -81,24 +112,21 @@ final class ReceiptQueue {
         : takeGroups(newItems, MAX_RECEIPTS_PER_BUNDLE);
   }
 
-  /** Returns the decisions of the next deferred bundles, in order. */
+  /** Returns the decisions of the next deferred bundles that have few changes, in order. */
   List<Entry> listFollowingDecisions() {
-    return deferredItems.stream().limit(MAX_FOLLOWING_COUNT).map(Item::entry).toList();
-  }
-
-  private static long getProposalNumber(Item item) {
-    return ReceiptSender.getDecision(item.entry)
-        .count()
-        .map(Entry.Decision.Count::proposalNumber)
-        .orElse(-1L);
+    return deferredItems.stream()
+        .limit(MAX_FOLLOWING_COUNT)
+        .map(Item::entry)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   private static List<Item> takeGroups(Queue<Item> items, int maxGroupCount) {
     List<Item> bundle = new ArrayList<>();
     Set<Map.Entry<Digest, Long>> groups = new HashSet<>();
     while (bundle.size() < MAX_RECEIPTS_PER_BUNDLE && !items.isEmpty()) {
-      Entry next = items.element().entry;
-      groups.add(Map.entry(ReceiptSender.getDecision(next).openingHash(), next.epoch()));
+      Item next = items.element();
+      groups.add(Map.entry(next.openingHash, next.epoch));
       if (groups.size() > maxGroupCount) {
         break;
       }

@@ -153,7 +153,7 @@ final class ReceiptSender {
       services.subscriptionLimiter().release(clientAddress, items.size());
     }
     for (ReceiptQueue.Item item : items) {
-      takenIdsByIndex.put(item.entry().index(), getDecision(item.entry()).proposalId());
+      takenIdsByIndex.put(item.ledgerIndex(), item.proposalId());
     }
   }
 

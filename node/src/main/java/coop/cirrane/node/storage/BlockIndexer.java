@@ -8,6 +8,7 @@ import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.ledger.DecidedProposal;
 import coop.cirrane.ledger.ExecutedBlock;
+import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.ledger.engine.BlockOutcome;
 import coop.cirrane.ledger.table.MerkleNode;
@@ -23,6 +24,14 @@ import java.util.OptionalLong;
 final class BlockIndexer {
   /** Lower Merkle nodes are derived from their 32 entries or fewer. */
   static final int MIN_STORED_LEVEL = 5;
+
+  /**
+   * The rules charge a block nothing for the size of the proposals that do not pass, and it can
+   * decide 28,000 of 128 KiB. Beyond either limit, such a proposal is indexed without its keys.
+   */
+  static final int MAX_UNPAID_CHANGE_COUNT = 32_768;
+
+  private static final int MAX_UNPAID_BYTES = 16 << 20;
 
   private final BallotIndex ballotIndex = new BallotIndex();
   private final RecordIndex.RowFactory recordRows = new RecordIndex.RowFactory();
@@ -53,18 +62,17 @@ final class BlockIndexer {
     }
     List<EntryTags> tags = new ArrayList<>();
     Iterator<DecidedProposal> decisions = executed.decisions().iterator();
+    UnpaidReads unpaidReads = new UnpaidReads();
     for (Entry entry : archived.entries()) {
-      Proposal proposal = null;
+      EntryTags entryTags;
       if (entry.content() instanceof Entry.Decision decision) {
-        proposal = decisions.next().proposal().proposal();
         rows.add(
             new StateChange.Put(
                 IndexKeys.forProposal(decision.proposalId()), Longs.toByteArray(entry.index())));
-        if (decision.outcome() == Outcome.PASSED) {
-          addDatedVersions(entry.index(), proposal, rows);
-        }
+        entryTags = indexDecision(entry, decisions.next(), unpaidReads, rows);
+      } else {
+        entryTags = tagFactory.createTags(entry, null);
       }
-      EntryTags entryTags = tagFactory.createTags(entry, proposal);
       tags.add(entryTags);
       addPostings(entry.index() / EntryTags.CHUNK_ENTRY_COUNT, entryTags.terms(), rows);
     }
@@ -74,6 +82,40 @@ final class BlockIndexer {
             EntriesRow.create(tags, executed.state().getOldestReferencedHeight(), archived.height())
                 .value()));
     return rows;
+  }
+
+  /** What one block has read of the proposals that did not pass. */
+  private static final class UnpaidReads {
+    private int changeCount;
+    private int byteCount;
+
+    boolean tryAdd(PackedBatch.Outline outline) {
+      boolean fits =
+          changeCount + outline.changeCount() <= MAX_UNPAID_CHANGE_COUNT
+              && byteCount + outline.byteCount() <= MAX_UNPAID_BYTES;
+      if (fits) {
+        changeCount += outline.changeCount();
+        byteCount += outline.byteCount();
+      }
+      return fits;
+    }
+  }
+
+  private EntryTags indexDecision(
+      Entry entry, DecidedProposal decided, UnpaidReads unpaidReads, List<StateChange> rows) {
+    Entry.Decision decision = decided.decision();
+    boolean isPassed = decision.outcome() == Outcome.PASSED;
+    if (!isPassed && decision.count().isPresent()) {
+      PackedBatch.Outline outline = decided.packed().getOutline(decision.position());
+      if (!unpaidReads.tryAdd(outline)) {
+        return tagFactory.createTagsWithoutKeys(entry, outline);
+      }
+    }
+    Proposal proposal = decided.proposal().proposal();
+    if (isPassed) {
+      addDatedVersions(entry.index(), proposal, rows);
+    }
+    return tagFactory.createTags(entry, proposal);
   }
 
   static StateChange createRow(MerkleNode node) {

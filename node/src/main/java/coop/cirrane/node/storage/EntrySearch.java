@@ -65,13 +65,17 @@ final class EntrySearch {
   private long findPostedChunk(long fromChunk, long endChunk) {
     for (long term : tags.terms()) {
       long[] chunk = {endChunk};
-      index.scanState(
-          IndexKeys.forPosting(term, fromChunk),
-          IndexKeys.forPosting(term, endChunk),
-          (key, _) -> {
-            chunk[0] = IndexKeys.readLastLong(key);
-            return false;
-          });
+      for (long alternative : EntryTags.listAlternatives(term)) {
+        if (chunk[0] > fromChunk) {
+          index.scanState(
+              IndexKeys.forPosting(alternative, fromChunk),
+              IndexKeys.forPosting(alternative, chunk[0]),
+              (key, _) -> {
+                chunk[0] = IndexKeys.readLastLong(key);
+                return false;
+              });
+        }
+      }
       if (chunk[0] > fromChunk) {
         results.addCost(20);
         return chunk[0];
@@ -88,7 +92,9 @@ final class EntrySearch {
       return false;
     }
 
-    for (; nextIndex < Math.min(endIndex, blockEndIndex) && !results.isFull(); nextIndex++) {
+    for (;
+        nextIndex < Math.min(endIndex, blockEndIndex) && results.acceptsCandidates();
+        nextIndex++) {
       if (tags.matchesTag(row.getTag((int) (nextIndex - firstIndex)))
           && keys.isCandidate(nextIndex)) {
         results.addCandidate(nextIndex, row.getHeight());

@@ -5,6 +5,7 @@ import coop.cirrane.core.Limits;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.proposal.Proposal;
+import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.ledger.archive.EntryFilter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -25,10 +26,15 @@ record EntryTags(long[] terms, long tag, long mask) {
   static final int CHUNK_ENTRY_COUNT = 16_384;
   static final int TAG_BYTES = 6;
 
-  /** A term ends in a bit offset, which is never 255. */
+  /** A term ends in a bit offset, which is below 48. */
   static final long NO_TERM = -1;
 
-  /** The kind bits of a decision with several changes, whose key and type bits mean nothing. */
+  /** Says that a chunk holds a decision whose keys have no terms, so that it can hold any key. */
+  static final long ANY_KEY_TERM = 254;
+
+  /**
+   * The kind bits of a decision with several or unknown keys. Its key and type bits mean nothing.
+   */
   private static final long SEVERAL_CHANGES = forKindBits(3);
 
   private static final long DECISION = forKindBits(EntryFilter.Kind.DECISION.ordinal());
@@ -58,6 +64,22 @@ record EntryTags(long[] terms, long tag, long mask) {
               .toList();
       return new EntryTags(
           all.stream().flatMapToLong(tags -> Arrays.stream(tags.terms)).distinct().toArray(),
+          all.getFirst().tag | SEVERAL_CHANGES,
+          all.getFirst().mask);
+    }
+
+    /** Returns the tags of a decision whose proposal is not read. */
+    EntryTags createTagsWithoutKeys(Entry entry, PackedBatch.Outline outline) {
+      List<EntryTags> all =
+          outline.types().stream()
+              .map(type -> forDecision(entry, outline.memberId(), type, ""))
+              .toList();
+      return new EntryTags(
+          all.stream()
+              .flatMapToLong(tags -> Arrays.stream(tags.terms))
+              .map(term -> isKeyTerm(term) ? ANY_KEY_TERM : term)
+              .distinct()
+              .toArray(),
           all.getFirst().tag | SEVERAL_CHANGES,
           all.getFirst().mask);
     }
@@ -106,6 +128,15 @@ record EntryTags(long[] terms, long tag, long mask) {
     return Hashing.farmHashFingerprint64()
         .hashBytes(text.getBytes(StandardCharsets.UTF_8))
         .asLong();
+  }
+
+  private static boolean isKeyTerm(long term) {
+    return (term & 0xff) == 0;
+  }
+
+  /** Returns the terms of which a chunk has at least one if it holds a match of {@code term}. */
+  static long[] listAlternatives(long term) {
+    return isKeyTerm(term) ? new long[] {term, ANY_KEY_TERM} : new long[] {term};
   }
 
   boolean matchesTag(long entryTag) {

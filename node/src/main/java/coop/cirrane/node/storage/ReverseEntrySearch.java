@@ -79,7 +79,13 @@ final class ReverseEntrySearch {
   private boolean isPosted(long chunk) {
     results.addCost(POSTING_COST);
     return Arrays.stream(tags.terms())
-        .allMatch(term -> store.getIndex().getState(IndexKeys.forPosting(term, chunk)) != null);
+        .allMatch(
+            term ->
+                Arrays.stream(EntryTags.listAlternatives(term))
+                    .anyMatch(
+                        alternative ->
+                            store.getIndex().getState(IndexKeys.forPosting(alternative, chunk))
+                                != null));
   }
 
   /** Returns the index from which the range has been searched. */

@@ -21,6 +21,11 @@ final class SearchResults {
 
   private static final int BLOCK_COST = 200;
 
+  /**
+   * A page also ends after this size of proposals that the filter rejects: over 250 of the largest.
+   */
+  private static final long MAX_REJECTED_BYTES = 40 << 20;
+
   /** Candidates that are this far apart rarely share a batch. */
   private static final int MIN_SCATTERED_DISTANCE = 64;
 
@@ -37,9 +42,12 @@ final class SearchResults {
   private long lastIndex;
   private int cost;
   private long valueByteCount;
+  private long rejectedByteCount;
+
+  private record Candidate(long ledgerIndex, CompletableFuture<Loaded> match) {}
 
   /** {@code match} is empty if the filter rejects the entry. */
-  private record Candidate(long ledgerIndex, CompletableFuture<Optional<EntryDetails>> match) {}
+  private record Loaded(Optional<EntryDetails> match, int proposalByteCount) {}
 
   SearchResults(DiskLedgerStore store, EntryReader reader, EntryFilter filter, int maxCount) {
     this.store = store;
@@ -69,20 +77,21 @@ final class SearchResults {
     collectMatches(MAX_PENDING_COUNT);
   }
 
-  private Optional<EntryDetails> loadScatteredMatch(long ledgerIndex, long height) {
+  private Loaded loadScatteredMatch(long ledgerIndex, long height) {
     EntryReader ownReader = new EntryReader(store);
     ownReader.loadEntryPrefix(ledgerIndex, height);
     return loadMatch(ownReader, ledgerIndex, true, true);
   }
 
-  private Optional<EntryDetails> loadMatch(
+  private Loaded loadMatch(
       EntryReader source, long ledgerIndex, boolean isNewBlock, boolean isScattered) {
-    Optional<EntryDetails> match =
-        Optional.of(source.getDetails(ledgerIndex, isScattered)).filter(filter::matches);
+    EntryDetails details = source.getDetails(ledgerIndex, isScattered);
+    Optional<EntryDetails> match = Optional.of(details).filter(filter::matches);
     if (match.isPresent() && isNewBlock) {
       source.cacheLowSiblings(ledgerIndex);
     }
-    return match;
+    return new Loaded(
+        match, details.proposal().map(signed -> signed.proposal().byteCount()).orElse(0));
   }
 
   /**
@@ -94,13 +103,14 @@ final class SearchResults {
         && !isFull()
         && (pendingCandidates.getFirst().match.isDone()
             || pendingCandidates.size() >= Math.min(pendingLimit, maxCount - matches.size()))) {
-      ParallelReads.awaitRead(pendingCandidates.removeFirst().match)
-          .ifPresent(
-              details -> {
-                matches.add(details);
-                valueByteCount +=
-                    details.proposal().map(signed -> signed.proposal().valueByteCount()).orElse(0);
-              });
+      Loaded loaded = ParallelReads.awaitRead(pendingCandidates.removeFirst().match);
+      rejectedByteCount += loaded.match.isEmpty() ? loaded.proposalByteCount : 0;
+      loaded.match.ifPresent(
+          details -> {
+            matches.add(details);
+            valueByteCount +=
+                details.proposal().map(signed -> signed.proposal().valueByteCount()).orElse(0);
+          });
     }
   }
 
@@ -115,10 +125,14 @@ final class SearchResults {
   }
 
   boolean hasCapacity() {
-    return !isFull() && cost < MAX_COST;
+    return acceptsCandidates() && cost < MAX_COST;
   }
 
-  boolean isFull() {
+  boolean acceptsCandidates() {
+    return !isFull() && rejectedByteCount < MAX_REJECTED_BYTES;
+  }
+
+  private boolean isFull() {
     return matches.size() == maxCount || valueByteCount >= ApiLimits.MAX_PAGE_VALUE_BYTES;
   }
 

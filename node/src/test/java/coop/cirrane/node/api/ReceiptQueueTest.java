@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -30,7 +31,7 @@ class ReceiptQueueTest {
   }
 
   private List<Long> takeIndexes(boolean allowsDeferred) {
-    return queue.takeBundle(allowsDeferred).stream().map(item -> item.entry().index()).toList();
+    return queue.takeBundle(allowsDeferred).stream().map(ReceiptQueue.Item::ledgerIndex).toList();
   }
 
   @Test
@@ -54,6 +55,10 @@ class ReceiptQueueTest {
   }
 
   private void addDeferred(long index, long proposalNumber) {
+    addDeferred(index, proposalNumber, List.of());
+  }
+
+  private void addDeferred(long index, long proposalNumber, List<Long> furtherKeyVersions) {
     var decision =
         new Entry.Decision(
             Digest.ZERO,
@@ -66,7 +71,7 @@ class ReceiptQueueTest {
             0,
             0,
             1,
-            List.of(),
+            furtherKeyVersions,
             Optional.of(new Entry.Decision.Count(proposalNumber, 0, 0, List.of())));
     queue.add(new Entry(index, Digest.ZERO, 0, 0, decision), 0, 30 * SECOND_NS);
   }
@@ -84,6 +89,16 @@ class ReceiptQueueTest {
     for (long index : List.of(2L, 0L, 3L)) {
       assertEquals(List.of(index), takeIndexes());
     }
+  }
+
+  @Test
+  void holdsNoEntryWithManyChanges() {
+    addDeferred(0, 10);
+    addDeferred(1, 20, Collections.nCopies(2_047, 1L));
+    addDeferred(2, 30);
+    assertEquals(List.of(0L), takeIndexes());
+    assertEquals(List.of(2L), queue.listFollowingDecisions().stream().map(Entry::index).toList());
+    assertEquals(List.of(1L), takeIndexes());
   }
 
   @Test
