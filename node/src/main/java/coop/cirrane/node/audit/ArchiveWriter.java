@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -265,6 +266,8 @@ public final class ArchiveWriter implements Closeable {
         // Another backup, or an attempt whose response was lost, has written these blocks.
       }
       store.copyObject(name, copy, SegmentReference.MAX_BYTE_COUNT, _ -> {});
+    } catch (NoSuchFileException e) {
+      throw new IOException(target + name + " is missing after its upload; repeat the backup", e);
     }
     check(Files.mismatch(file, copy) < 0, "%s%s differs from what was written", target, name);
     hasIncompleteWrite = false;

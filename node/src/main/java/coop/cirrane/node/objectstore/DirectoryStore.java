@@ -44,7 +44,7 @@ record DirectoryStore(Path directory) implements ObjectStore {
       }
     }
     Path temporary = directory.resolve(name + "." + UUID.randomUUID() + ".tmp");
-    try (InputStream input = content.openStream()) {
+    try (InputStream input = content.openTransfer()) {
       Files.copy(input, temporary);
       DurableFiles.sync(temporary);
       if (mayReplace) {

@@ -14,10 +14,18 @@ import java.util.function.IntConsumer;
  * throws {@link NoSuchFileException}. No error quotes a credential. Thread-safe.
  */
 public interface ObjectStore extends Closeable {
+  /** The size of the ranges in which a whole object is read. */
+  int RANGE_BYTES = 4 << 20;
+
   /** Opens the bytes of an object. It can be called more than once. */
   @FunctionalInterface
   interface Content {
     InputStream openStream() throws IOException;
+
+    /** Opens the same bytes for their transfer to the store, which may have a rate limit. */
+    default InputStream openTransfer() throws IOException {
+      return openStream();
+    }
   }
 
   /** Returns the size of each object, by name. */
@@ -39,13 +47,12 @@ public interface ObjectStore extends Closeable {
    */
   default void copyObject(String name, Path target, long maxByteCount, IntConsumer onRead)
       throws IOException {
-    int rangeBytes = 4 << 20;
     try (OutputStream output = Files.newOutputStream(target)) {
-      for (long offset = 0; offset <= maxByteCount; offset += rangeBytes) {
-        byte[] bytes = readRange(name, offset, rangeBytes);
+      for (long offset = 0; offset <= maxByteCount; offset += RANGE_BYTES) {
+        byte[] bytes = readRange(name, offset, RANGE_BYTES);
         output.write(bytes);
         onRead.accept(bytes.length);
-        if (bytes.length < rangeBytes) {
+        if (bytes.length < RANGE_BYTES) {
           return;
         }
       }

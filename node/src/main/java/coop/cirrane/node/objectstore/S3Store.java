@@ -1,9 +1,14 @@
 package coop.cirrane.node.objectstore;
 
+import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
 import java.net.URI;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
@@ -11,6 +16,7 @@ import java.time.Duration;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -18,14 +24,17 @@ import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /**
  * The objects under a prefix of an S3-compatible bucket. It contacts only the given endpoint: no
@@ -36,6 +45,9 @@ final class S3Store implements ObjectStore {
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration READ_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration WRITE_TIMEOUT = Duration.ofMinutes(15);
+
+  /** A year's restore has about 30,000 requests, and starts again after a failure. */
+  private static final int MAX_ATTEMPT_COUNT = 5;
 
   /** A century of segments. */
   private static final int MAX_OBJECT_COUNT = 1_000_000;
@@ -58,6 +70,8 @@ final class S3Store implements ObjectStore {
             .endpointOverride(endpoint)
             .region(Region.of(region))
             .forcePathStyle(true)
+            .dualstackEnabled(false)
+            .fipsEnabled(false)
             .defaultsMode(DefaultsMode.LEGACY)
             .disableS3ExpressSessionAuth(true)
             .credentialsProvider(
@@ -73,15 +87,7 @@ final class S3Store implements ObjectStore {
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .serviceConfiguration(settings -> settings.chunkedEncodingEnabled(false))
-            .httpClientBuilder(
-                UrlConnectionHttpClient.builder()
-                    .connectionTimeout(SOCKET_TIMEOUT)
-                    .socketTimeout(SOCKET_TIMEOUT)
-                    .proxyConfiguration(
-                        proxy ->
-                            proxy
-                                .useEnvironmentVariablesValues(false)
-                                .useSystemPropertyValues(false)))
+            .httpClient(UrlConnectionHttpClient.create(S3Store::openConnection))
             .overrideConfiguration(
                 settings ->
                     settings
@@ -89,10 +95,22 @@ final class S3Store implements ObjectStore {
                         .apiCallTimeout(READ_TIMEOUT)
                         .retryStrategy(
                             AwsRetryStrategy.standardRetryStrategy().toBuilder()
-                                .maxAttempts(2)
+                                .maxAttempts(MAX_ATTEMPT_COUNT)
                                 .build()))
             .build();
     return new S3Store(client, bucket, prefix);
+  }
+
+  /** The SDK's own factory falls back to the JVM's default proxy selector. */
+  private static HttpURLConnection openConnection(URI uri) {
+    try {
+      var connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+      connection.setConnectTimeout((int) SOCKET_TIMEOUT.toMillis());
+      connection.setReadTimeout((int) SOCKET_TIMEOUT.toMillis());
+      return connection;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override
@@ -100,19 +118,25 @@ final class S3Store implements ObjectStore {
     NavigableMap<String, Long> sizesByName = new TreeMap<>();
     try {
       int count = 0;
-      for (S3Object object :
-          client
-              .listObjectsV2Paginator(
-                  request -> request.bucket(bucket).prefix(prefix).delimiter("/"))
-              .contents()) {
-        if (++count > MAX_OBJECT_COUNT) {
+      for (ListObjectsV2Response page :
+          client.listObjectsV2Paginator(
+              request -> request.bucket(bucket).prefix(prefix).delimiter("/"))) {
+        if (Objects.equals(page.isTruncated(), true)
+            && Strings.isNullOrEmpty(page.nextContinuationToken())) {
+          throw new IOException(
+              "the bucket's listing is truncated and has no continuation token; the server must support ListObjectsV2");
+        }
+        count += Math.max(1, page.contents().size());
+        if (count > MAX_OBJECT_COUNT) {
           throw new IOException(
               "the bucket has more than " + MAX_OBJECT_COUNT + " objects under its prefix");
         }
-        if (object.key().startsWith(prefix)) {
-          sizesByName.put(
-              object.key().substring(prefix.length()),
-              Objects.requireNonNullElse(object.size(), 0L));
+        for (S3Object object : page.contents()) {
+          if (object.key().startsWith(prefix)) {
+            sizesByName.put(
+                object.key().substring(prefix.length()),
+                Objects.requireNonNullElse(object.size(), 0L));
+          }
         }
       }
     } catch (SdkException | UncheckedIOException e) {
@@ -130,9 +154,9 @@ final class S3Store implements ObjectStore {
                   .bucket(bucket)
                   .key(prefix + name)
                   .range("bytes=" + offset + "-" + (offset + byteCount - 1)),
-          (_, input) -> {
-            byte[] bytes = input.readNBytes(byteCount);
-            if (input.read() >= 0) {
+          (response, input) -> {
+            byte[] bytes = readBody(input, byteCount + 1, response.contentLength());
+            if (bytes.length > byteCount) {
               input.abort();
               throw new IOException("the server ignores the range");
             }
@@ -148,21 +172,38 @@ final class S3Store implements ObjectStore {
     }
   }
 
+  /** The SDK repeats a request only if the reader of its body throws a retryable exception. */
+  private static byte[] readBody(
+      InputStream input, int maxByteCount, @Nullable Long contentLength) {
+    try {
+      byte[] bytes = input.readNBytes(maxByteCount);
+      if (contentLength != null && bytes.length < Math.min(maxByteCount, contentLength)) {
+        throw new EOFException();
+      }
+      return bytes;
+    } catch (IOException e) {
+      throw RetryableException.create("the response is incomplete", e);
+    }
+  }
+
   @Override
   public void writeObject(String name, Content content, long byteCount, boolean mayReplace)
       throws IOException {
+    // A bucket with Object Lock refuses an upload without a checksum.
+    String contentMd5 = Md5Utils.md5AsBase64(content.openStream());
     try (Closer streams = Closer.create()) {
       client.putObject(
           request ->
               request
                   .bucket(bucket)
                   .key(prefix + name)
+                  .contentMD5(contentMd5)
                   .ifNoneMatch(mayReplace ? null : "*")
                   .overrideConfiguration(settings -> settings.apiCallTimeout(WRITE_TIMEOUT)),
           RequestBody.fromContentProvider(
               () -> {
                 try {
-                  return streams.register(content.openStream());
+                  return streams.register(content.openTransfer());
                 } catch (IOException e) {
                   throw new UncheckedIOException(e);
                 }

@@ -6,11 +6,17 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.base.Throwables;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import coop.cirrane.node.config.SecretFiles;
+import coop.cirrane.node.runtime.Resources;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.ProxySelector;
+import java.net.SocketAddress;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -21,6 +27,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,7 +36,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ObjectStoreTest {
+  private final Resources resources = new Resources();
   @TempDir private Path directory;
+
+  @AfterEach
+  void closeResources() {
+    resources.close();
+  }
 
   private static void writeBytes(ObjectStore store, String name, byte[] bytes, boolean mayReplace)
       throws IOException {
@@ -67,76 +81,130 @@ class ObjectStoreTest {
 
   @Test
   void quotesNoCredentialThatAServerRepeats() throws IOException {
-    HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
-    server.createContext(
-        "/",
-        exchange -> {
-          String header = exchange.getRequestHeaders().getFirst("Authorization");
-          byte[] body =
-              "<Error><Code>KEYID</Code><Message>%s</Message></Error>"
-                  .formatted(header)
-                  .getBytes(StandardCharsets.UTF_8);
-          try (exchange) {
-            exchange.sendResponseHeaders(403, body.length);
-            exchange.getResponseBody().write(body);
-          }
-        });
-    server.start();
-    Path file = directory.resolve("credentials");
-    SecretFiles.write(file, "AWS_ACCESS_KEY_ID=KEYID\nAWS_SECRET_ACCESS_KEY=SECRET\n");
-    try (ObjectStore store =
-        ArchiveUrl.parse(
-                "s3://ledger?endpoint=http://127.0.0.1:"
-                    + server.getAddress().getPort()
-                    + "&credentials_file="
-                    + file)
-            .openStore()) {
-      String trace =
-          Throwables.getStackTraceAsString(assertThrows(IOException.class, store::listObjects));
-      assertTrue(
-          trace.contains("HTTP status 403")
-              && !trace.contains("KEYID")
-              && !trace.contains("SECRET"),
-          trace);
-    } finally {
-      server.stop(0);
-    }
+    ObjectStore store =
+        openMockBucket(
+            exchange -> {
+              String header = exchange.getRequestHeaders().getFirst("Authorization");
+              byte[] body =
+                  "<Error><Code>KEYID</Code><Message>%s</Message></Error>"
+                      .formatted(header)
+                      .getBytes(StandardCharsets.UTF_8);
+              exchange.sendResponseHeaders(403, body.length);
+              exchange.getResponseBody().write(body);
+            });
+    String trace =
+        Throwables.getStackTraceAsString(assertThrows(IOException.class, store::listObjects));
+    assertTrue(
+        trace.contains("HTTP status 403") && !trace.contains("KEYID") && !trace.contains("SECRET"),
+        trace);
   }
 
   @ParameterizedTest(name = "status={0}")
   @ValueSource(ints = {412, 501})
   void writesANewObjectConditionallyIfTheServerCan(int status) throws IOException {
     List<Boolean> conditions = new CopyOnWriteArrayList<>();
+    ObjectStore store =
+        openMockBucket(
+            exchange -> {
+              var _ = exchange.getRequestBody().readAllBytes();
+              conditions.add("*".equals(exchange.getRequestHeaders().getFirst("If-None-Match")));
+              exchange.sendResponseHeaders(conditions.getLast() ? status : 200, -1);
+            });
+    if (status == 412) {
+      assertThrows(
+          FileAlreadyExistsException.class, () -> writeBytes(store, "first", new byte[1], false));
+    } else {
+      writeBytes(store, "first", new byte[1], false);
+    }
+    assertEquals(status == 412 ? List.of(true) : List.of(true, false), conditions);
+  }
+
+  private ObjectStore openMockBucket(HttpHandler handler) throws IOException {
     HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     server.createContext(
         "/",
         exchange -> {
           try (exchange) {
-            var _ = exchange.getRequestBody().readAllBytes();
-            conditions.add("*".equals(exchange.getRequestHeaders().getFirst("If-None-Match")));
-            exchange.sendResponseHeaders(conditions.getLast() ? status : 200, -1);
+            handler.handle(exchange);
           }
         });
     server.start();
+    resources.add(() -> server.stop(0));
     Path file = directory.resolve("credentials");
     SecretFiles.write(file, "AWS_ACCESS_KEY_ID=KEYID\nAWS_SECRET_ACCESS_KEY=SECRET\n");
-    try (ObjectStore store =
+    return resources.add(
         ArchiveUrl.parse(
                 "s3://ledger?endpoint=http://127.0.0.1:"
                     + server.getAddress().getPort()
                     + "&credentials_file="
                     + file)
-            .openStore()) {
-      if (status == 412) {
-        assertThrows(
-            FileAlreadyExistsException.class, () -> writeBytes(store, "first", new byte[1], false));
-      } else {
-        writeBytes(store, "first", new byte[1], false);
-      }
-      assertEquals(status == 412 ? List.of(true) : List.of(true, false), conditions);
-    } finally {
-      server.stop(0);
-    }
+            .openStore());
+  }
+
+  @Test
+  void refusesATruncatedListingWithoutAToken() throws IOException {
+    byte[] body =
+        "<ListBucketResult><IsTruncated>true</IsTruncated><Contents><Key>a</Key></Contents></ListBucketResult>"
+            .getBytes(StandardCharsets.UTF_8);
+    ObjectStore store =
+        openMockBucket(
+            exchange -> {
+              exchange.sendResponseHeaders(200, body.length);
+              exchange.getResponseBody().write(body);
+            });
+    String message = assertThrows(IOException.class, store::listObjects).getMessage();
+    assertTrue(message.contains("truncated"), message);
+  }
+
+  @Test
+  void repeatsAReadWhoseResponseIsCutTwice() throws IOException {
+    byte[] body = {1, 2, 3, 4};
+    AtomicInteger requestCount = new AtomicInteger();
+    ObjectStore store =
+        openMockBucket(
+            exchange -> {
+              exchange.sendResponseHeaders(206, body.length);
+              exchange.getResponseBody().write(body, 0, requestCount.incrementAndGet() > 2 ? 4 : 2);
+              exchange.getResponseBody().flush();
+            });
+    assertArrayEquals(body, store.readRange("first", 0, 100));
+  }
+
+  @Test
+  void sendsTheChecksumThatObjectLockRequires() throws IOException {
+    List<String> checksums = new CopyOnWriteArrayList<>();
+    ObjectStore store =
+        openMockBucket(
+            exchange -> {
+              var _ = exchange.getRequestBody().readAllBytes();
+              checksums.add(exchange.getRequestHeaders().getFirst("Content-MD5"));
+              exchange.sendResponseHeaders(200, -1);
+            });
+    writeBytes(store, "first", "abc".getBytes(StandardCharsets.UTF_8), false);
+    assertEquals(List.of("kAFQmDzST7DWlj99KOF/cg=="), checksums);
+  }
+
+  @Test
+  void asksNoProxySelector() throws IOException {
+    ObjectStore store = openMockBucket(exchange -> exchange.sendResponseHeaders(416, -1));
+    List<URI> selectedUrls = new CopyOnWriteArrayList<>();
+    ProxySelector original = ProxySelector.getDefault();
+    resources.add(() -> ProxySelector.setDefault(original));
+    ProxySelector.setDefault(
+        new ProxySelector() {
+          @Override
+          public List<Proxy> select(URI url) {
+            selectedUrls.add(url);
+            return List.of(Proxy.NO_PROXY);
+          }
+
+          @Override
+          public void connectFailed(URI url, SocketAddress address, IOException failure) {}
+        });
+    assertArrayEquals(new byte[0], store.readRange("proxied", 0, 1));
+    assertEquals(
+        List.of(),
+        selectedUrls.stream().filter(url -> url.toString().contains("proxied")).toList());
   }
 
   @ParameterizedTest
