@@ -22,3 +22,7 @@ A storage server queues five requests per peer, and serves peers by turns. A sec
 **Cost.** A read that overlaps the end of a backfill gets 503 or a peer's receipt.
 
 **Tests.** `MissingHistoryTest` and `CheckpointCrashTest.aReaderDoesNotCountOnEntriesThatWereBackfilledDuringItsLookup` fail without the fix. `RequestQueueTest` covers the queue.
+
+**Two more, from the same search.** A node without the whole history listed the held matches of an ID prefix as all of them; it now answers 503 unless the ID or the page is complete
+(`StorageMaintenanceTest.prunedNodeDoesNotListTheMatchesOfAPrefixAsComplete`). A lagging mirror answered 400, which is final, to a later page of a key's history whose entry it did not have yet; that is now 503
+(`MissingHistoryTest.aLaterPageOfAHistoryIsUnavailableBeforeItsEntry`). Both tests fail without their fixes.

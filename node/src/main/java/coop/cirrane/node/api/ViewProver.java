@@ -17,6 +17,7 @@ import coop.cirrane.core.values.VersionEntry;
 import coop.cirrane.ledger.archive.EntryDetails;
 import coop.cirrane.ledger.archive.EntryFilter;
 import coop.cirrane.ledger.archive.EntryPage;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.values.EntrySource;
 import coop.cirrane.ledger.values.ValueView;
@@ -31,8 +32,18 @@ record ViewProver(LedgerArchive archive, ValueView view) implements AnswerSource
     ValueQuery query = requested.dropTimeBefore(headTimeMs);
     EntrySource entries =
         new Entries(Math.min(beforeIndex.orElse(Long.MAX_VALUE), getHeader().ledgerSize()));
-    return new ValueProof(
-        query, view.prover().proveQuery(query, headTimeMs, entries), view.head(), List.of());
+    try {
+      return new ValueProof(
+          query, view.prover().proveQuery(query, headTimeMs, entries), view.head(), List.of());
+    } catch (IllegalArgumentException e) {
+      // The previous page can be from a server with a later head.
+      if (beforeIndex.isPresent() && beforeIndex.getAsLong() >= getHeader().ledgerSize()) {
+        throw new HistoryUnavailableException(
+            "before_index %d is not under this head of ledger_size %d, so %s"
+                .formatted(beforeIndex.getAsLong(), getHeader().ledgerSize(), e.getMessage()));
+      }
+      throw e;
+    }
   }
 
   private final class Entries implements EntrySource {

@@ -173,7 +173,8 @@ final class DiskLedgerArchive implements LedgerArchive {
             .map(reader::getDetails)
             .filter(details -> details.proposal().orElseThrow().id().toHex().startsWith(idPrefix))
             .toList();
-    if (decisions.isEmpty()) {
+    // Missing history can hold further matches, but no second outcome of one proposal.
+    if (decisions.size() < (idPrefix.length() == 2 * Digest.LENGTH ? 1 : maxCount)) {
       reader.checkHeld(0, ledgerSize);
     }
     return decisions;

@@ -7,17 +7,27 @@ import com.google.common.reflect.Reflection;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.block.ReadPoint;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.values.ValueKey;
+import coop.cirrane.core.values.ValueQuery;
 import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
+import coop.cirrane.ledger.values.ValueView;
+import coop.cirrane.node.storage.LedgerStorage;
+import coop.cirrane.node.storage.RandomLedger;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
+import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.net.InetAddress;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -61,6 +71,23 @@ class MissingHistoryTest {
       @Override
       public void requestEmptyBlock() {}
     };
+  }
+
+  @Test
+  void aLaterPageOfAHistoryIsUnavailableBeforeItsEntry(@TempDir Path directory) throws IOException {
+    try (LedgerStorage storage = RandomLedger.create(1, 20).openFilledStorage(directory);
+        ValueView view = storage.getArchive().openValues()) {
+      ViewProver prover = new ViewProver(storage.getArchive(), view);
+      var query =
+          new ValueQuery.History(new ValueKey("dispatch_rule", "key-1"), OptionalLong.of(99), 1);
+      long ledgerSize = storage.getArchive().getLedgerSize();
+      assertThrows(
+          HistoryUnavailableException.class,
+          () -> prover.proveQuery(query, OptionalLong.of(ledgerSize)));
+      assertThrows(
+          IllegalArgumentException.class,
+          () -> prover.proveQuery(query, OptionalLong.of(ledgerSize - 1)));
+    }
   }
 
   private static ErrorCode getErrorCode(Executable read) {
