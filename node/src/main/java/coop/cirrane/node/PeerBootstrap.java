@@ -46,7 +46,7 @@ record PeerBootstrap(
                 storage.getArchive()::proveConsistency,
                 config.nodeId(),
                 bootstrapPeerIds,
-                LedgerSync.Settings.DEFAULT,
+                selectSettings(),
                 (peerId, message) -> transport.sendRequest(peerId, LedgerSync.CHANNEL, message),
                 (peerId, message) -> transport.send(List.of(peerId), LedgerSync.CHANNEL, message)));
     sync.registerChannel(transport);
@@ -57,7 +57,16 @@ record PeerBootstrap(
             !hasUsableJournal || !bootstrapPeerIds.isEmpty(), transport::hasOpenSocket)) {
       replicaThread.execute(this::connectPeers);
     }
-    sync.startBackfill(storage.getStore()::backfill, budget, meterRegistry, onFailure);
+    sync.startBackfill(
+        storage.getStore()::backfill, budget, storage::isDiskSpaceLow, meterRegistry, onFailure);
+  }
+
+  private LedgerSync.Settings selectSettings() {
+    boolean keepsAllLocally = config.retentionDays() == null && config.archive() == null;
+    boolean lacksAllHistory = storage.getLedger().getFinalizedState().height() == 0;
+    return (!keepsAllLocally && lacksAllHistory) || storage.isBehindArchiveTier()
+        ? LedgerSync.Settings.SHORT_REPLAY
+        : LedgerSync.Settings.DEFAULT;
   }
 
   private void connectPeers() {

@@ -93,6 +93,10 @@ final class Follower implements AutoCloseable {
 
   private void executeSegments() throws IOException, InterruptedException {
     while (!isClosed) {
+      if (ledger.getStorage().awaitsArchiveTier()) {
+        Thread.sleep(POLL_INTERVAL_MS);
+        continue;
+      }
       Work work = queue.poll(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
       if (work != null) {
         ledger.appendSegment(work.segment(), work.source().getUrl().toString());

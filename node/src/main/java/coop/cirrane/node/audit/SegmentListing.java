@@ -1,9 +1,12 @@
 package coop.cirrane.node.audit;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.io.MoreFiles;
 import coop.cirrane.core.receipt.VerificationException;
 import coop.cirrane.node.objectstore.ArchiveUrl;
 import coop.cirrane.node.objectstore.ObjectStore;
+import coop.cirrane.node.storage.segment.ArchivedSegments;
 import coop.cirrane.node.storage.segment.SegmentFile;
 import coop.cirrane.node.storage.segment.SegmentReference;
 import java.io.Closeable;
@@ -104,6 +107,10 @@ final class SegmentListing implements Closeable {
     try {
       return downloadObject(url, name);
     } catch (NoSuchFileException _) {
+      if (!requireNonNull(store).listObjects().containsKey(ArchivedSegments.MARKER_NAME)) {
+        throw new IOException(
+            "the archive " + new SegmentSource(url) + " of " + source + " is not mounted");
+      }
       throw new VerificationException(
           "the archive " + new SegmentSource(url) + " of " + source + " lacks " + name);
     }

@@ -36,6 +36,7 @@ import java.util.Random;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -74,9 +75,36 @@ public final class ArchiveTier implements AutoCloseable {
                   .daemon()
                   .factory()));
 
-  private final RateLimiter recheckRate = RateLimiter.create(1.0 / 60);
+  private final Backoff moveBackoff = new Backoff();
+  private final Backoff recheckBackoff = new Backoff();
+  private long transferredByteCount;
+  private @Nullable String moveFault;
   private long nextScrubTimeNs = System.nanoTime();
   private @Nullable String lastFault;
+
+  /** Spaces the attempts that transfer a segment in vain, which a bucket's owner pays for. */
+  private static final class Backoff {
+    private static final Duration MIN_DELAY = Duration.ofMinutes(1);
+    private static final int MAX_DOUBLING_COUNT = 5;
+
+    private int failureCount;
+    private long failureTimeNs;
+
+    boolean isDue(long nowNs) {
+      return failureCount == 0
+          || nowNs - failureTimeNs
+              >= MIN_DELAY.toNanos() << Math.min(failureCount - 1, MAX_DOUBLING_COUNT);
+    }
+
+    void recordFailure(long nowNs) {
+      failureCount++;
+      failureTimeNs = nowNs;
+    }
+
+    void reset() {
+      failureCount = 0;
+    }
+  }
 
   /** Takes over {@code store}, which is that of the configured URL, and contacts nothing yet. */
   ArchiveTier(
@@ -91,6 +119,8 @@ public final class ArchiveTier implements AutoCloseable {
     byteRate = RateLimiter.create((double) config.toByteRate());
     temporaryFile = archived.getDirectory().resolve("transfer.tmp");
     url = ArchiveUrl.parse(config.url());
+    // A kill can have left it on a full disk.
+    Files.deleteIfExists(temporaryFile);
     archived.connect(url, store, storage.getStore().getManifest().ledgerId());
   }
 
@@ -147,7 +177,7 @@ public final class ArchiveTier implements AutoCloseable {
 
     var _ =
         tier.thread.scheduleWithFixedDelay(
-            () -> tier.runPass(System.currentTimeMillis()),
+            () -> tier.runPass(System.currentTimeMillis(), System::nanoTime),
             0,
             PASS_INTERVAL.toMillis(),
             TimeUnit.MILLISECONDS);
@@ -166,8 +196,9 @@ public final class ArchiveTier implements AutoCloseable {
   }
 
   /** Records a failure in the status. The next pass tries again. */
-  void runPass(long wallTimeMs) {
+  void runPass(long wallTimeMs, LongSupplier clockNs) {
     String fault = null;
+    archived.recordTierProgress(true);
     try {
       checkLocation(true);
       if (System.nanoTime() - nextScrubTimeNs >= 0) {
@@ -177,8 +208,11 @@ public final class ArchiveTier implements AutoCloseable {
       // Both this machine's clock and the ledger's must have passed the period.
       long ledgerTimeMs =
           storage.getStore().findLatestHead().map(head -> head.header().timestampMs()).orElse(0L);
-      moveSegments(Math.min(wallTimeMs, ledgerTimeMs) - keepPeriod.toMillis(), true);
-      recheckDamagedSegment();
+      if (moveBackoff.isDue(clockNs.getAsLong())) {
+        attemptMoves(Math.min(wallTimeMs, ledgerTimeMs) - keepPeriod.toMillis(), clockNs);
+      }
+      fault = moveFault;
+      recheckDamagedSegment(clockNs.getAsLong());
     } catch (IOException | RuntimeException e) {
       fault = ArchivedSegments.describeFailure(e);
       if (!fault.equals(lastFault) && !thread.isShutdown()) {
@@ -187,6 +221,23 @@ public final class ArchiveTier implements AutoCloseable {
     }
     lastFault = fault;
     archived.setTierFault(fault);
+    archived.recordTierProgress(false);
+  }
+
+  private void attemptMoves(long cutoffMs, LongSupplier clockNs) throws IOException {
+    moveFault = null;
+    transferredByteCount = 0;
+    try {
+      moveSegments(cutoffMs, true);
+      archived.setBacklog(false);
+    } catch (IOException | RuntimeException e) {
+      moveFault = ArchivedSegments.describeFailure(e);
+      throw e;
+    } finally {
+      if (transferredByteCount > 0) {
+        moveBackoff.recordFailure(clockNs.getAsLong());
+      }
+    }
   }
 
   /**
@@ -195,6 +246,7 @@ public final class ArchiveTier implements AutoCloseable {
   public void adoptSegments() throws IOException {
     checkLocation(false);
     moveSegments(Long.MAX_VALUE, false);
+    archived.recordTierProgress(false);
   }
 
   private void moveSegments(long cutoffMs, boolean mayUpload) throws IOException {
@@ -210,15 +262,23 @@ public final class ArchiveTier implements AutoCloseable {
       if (endHeight > ledgerStore.getOldestReferencedHeight()
           || firstHeight <= ledgerStore.getManifest().pruned().height()
           || (archived.findFirstHeight(firstHeight).isEmpty()
-              && readBlock(endHeight - 1).header().timestampMs() >= cutoffMs)
-          || !archiveBlocks(firstHeight, endHeight, mayUpload)) {
+              && readBlock(endHeight - 1).header().timestampMs() >= cutoffMs)) {
         return;
       }
+      archived.setBacklog(true);
+      if (!archiveBlocks(firstHeight, endHeight, mayUpload)) {
+        return;
+      }
+      // The volume may have been unmounted since the start of the pass.
+      archived.checkMarker(false);
       // A start executes the blocks that the index lacks, which must therefore be local.
       storage.getDatabase().flush(true);
       log.deleteFiles(firstHeight, firstHeight + 1);
       LOG.info("Moved the blocks {} to {} to the archive", firstHeight, endHeight - 1);
       archived.setTierFault(null);
+      transferredByteCount = 0;
+      moveBackoff.reset();
+      recheckBackoff.reset();
     }
   }
 
@@ -349,26 +409,34 @@ public final class ArchiveTier implements AutoCloseable {
     SegmentLog.writeSealedFile(temporaryFile, firstHeight, endHeight, this::readRecord);
     SegmentReference reference =
         SegmentReference.create(temporaryFile, firstHeight, (int) (endHeight - firstHeight));
-    store.writeObject(
-        reference.getObjectName(), this::openUpload, reference.byteCount(), mayReplace);
-    downloadObject(reference.getObjectName());
-    if (!reference.matchesFile(temporaryFile)) {
+    store.writeObject(reference.getObjectName(), new Upload(), reference.byteCount(), mayReplace);
+    if (!reference.matchesObject(store, this::limitRate)) {
       throw new IOException(
           "its object " + reference.getObjectName() + " differs from what was written");
     }
+    archived.checkMarker(false);
     archived.addReference(reference);
     return reference;
   }
 
-  private InputStream openUpload() throws IOException {
-    return new FilterInputStream(Files.newInputStream(temporaryFile)) {
-      @Override
-      public int read(byte[] bytes, int offset, int length) throws IOException {
-        int count = super.read(bytes, offset, length);
-        limitRate(count);
-        return count;
-      }
-    };
+  /** The content of {@link #temporaryFile}. */
+  private final class Upload implements ObjectStore.Content {
+    @Override
+    public InputStream openStream() throws IOException {
+      return Files.newInputStream(temporaryFile);
+    }
+
+    @Override
+    public InputStream openTransfer() throws IOException {
+      return new FilterInputStream(openStream()) {
+        @Override
+        public int read(byte[] bytes, int offset, int length) throws IOException {
+          int count = super.read(bytes, offset, length);
+          limitRate(count);
+          return count;
+        }
+      };
+    }
   }
 
   private void downloadObject(String name) throws IOException {
@@ -378,7 +446,10 @@ public final class ArchiveTier implements AutoCloseable {
   private void limitRate(int byteCount) {
     checkState(!thread.isShutdown(), "the archive tier has stopped");
     if (byteCount > 0) {
+      transferredByteCount += byteCount;
+      archived.recordTierProgress(false);
       byteRate.acquire(byteCount);
+      archived.recordTierProgress(true);
     }
   }
 
@@ -387,12 +458,9 @@ public final class ArchiveTier implements AutoCloseable {
   private boolean checkObject(SegmentReference reference) throws IOException {
     boolean isIntact;
     try {
-      downloadObject(reference.getObjectName());
-      isIntact = reference.matchesFile(temporaryFile);
+      isIntact = reference.matchesObject(store, this::limitRate);
     } catch (NoSuchFileException _) {
       isIntact = false;
-    } finally {
-      Files.deleteIfExists(temporaryFile);
     }
     if (!isIntact) {
       archived.checkMarker(false);
@@ -425,10 +493,16 @@ public final class ArchiveTier implements AutoCloseable {
   }
 
   /** The operator may have put an object back, or a read may have been corrupted on its way. */
-  private void recheckDamagedSegment() throws IOException {
+  private void recheckDamagedSegment(long nowNs) throws IOException {
     List<Long> firstHeights = List.copyOf(archived.listDamagedSegments());
-    if (!firstHeights.isEmpty() && recheckRate.tryAcquire()) {
+    if (firstHeights.isEmpty()) {
+      recheckBackoff.reset();
+    } else if (recheckBackoff.isDue(nowNs)) {
+      recheckBackoff.recordFailure(nowNs);
       checkSegment(firstHeights.get(new Random().nextInt(firstHeights.size())));
+      if (archived.listDamagedSegments().size() < firstHeights.size()) {
+        recheckBackoff.reset();
+      }
     }
   }
 

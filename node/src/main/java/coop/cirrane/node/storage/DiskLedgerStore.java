@@ -335,6 +335,11 @@ public final class DiskLedgerStore implements LedgerStore {
     }
     Optional<ArchivedBlock> archived = blocks.findWithoutResults(height);
     if (archived.isEmpty()) {
+      // Only the reader of an outdated state asks for a block that has moved to the archive.
+      if (height < oldestReferencedHeight
+          && blocks.getArchived().findFirstHeight(height).isPresent()) {
+        throw blocks.createReadError(height);
+      }
       // A block that a full disk has kept in the queue needs no rebuild.
       writeLog(log::writeQueuedRecords);
       requestRebuild.run();

@@ -59,7 +59,13 @@ record HistoryServer(LedgerStorage storage, boolean hasRetention, VerifiedRanges
   }
 
   private long getArchivedHeight(long fromHeight) {
-    if (hasRetention) {
+    // A node whose archive fails may have lost blocks below fromHeight.
+    if (hasRetention
+        || storage
+            .getArchive()
+            .findTierStatus()
+            .filter(status -> status.segmentCount() > 0 && status.fault() != null)
+            .isPresent()) {
       return 0;
     }
     long heldHeight =

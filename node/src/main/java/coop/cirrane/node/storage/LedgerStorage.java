@@ -18,10 +18,12 @@ import coop.cirrane.node.storage.segment.PageCopyFiles;
 import coop.cirrane.node.storage.segment.SegmentLog;
 import coop.cirrane.node.storage.segment.SyncedHeightFile;
 import java.io.Closeable;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -58,6 +60,12 @@ public final class LedgerStorage implements Closeable {
    * Bounds the blocks that a start executes after a crash, at a load too low to fill the memtables.
    */
   private static final int FLUSHES_PER_INDEX_SYNC = 480;
+
+  /** The free space for new blocks and logs, beside that for a compaction of the index. */
+  private static final long RESERVED_BYTES = 1L << 30;
+
+  /** The reserve of a small disk. */
+  private static final int MAX_RESERVED_PERCENT = 15;
 
   private final RocksDatabase rocksDatabase;
   private final SegmentLog log;
@@ -342,6 +350,30 @@ public final class LedgerStorage implements Closeable {
   /** Makes every block that was appended before the call durable. Callable from any thread. */
   public void sync() {
     database.syncLog();
+  }
+
+  /** Returns whether a download of history must wait for free space. Thread-safe. */
+  public boolean isDiskSpaceLow() {
+    File directory = log.getDirectory().toFile();
+    long indexByteCount =
+        Arrays.stream(RocksDatabase.Table.values())
+            .mapToLong(rocksDatabase::getFileByteCount)
+            .sum();
+    return directory.getUsableSpace()
+        < Math.min(
+            RESERVED_BYTES + indexByteCount,
+            directory.getTotalSpace() / 100 * MAX_RESERVED_PERCENT);
+  }
+
+  /** Returns whether the disk is nearly full, and the archive tier is due to free some of it. */
+  public boolean awaitsArchiveTier() {
+    return store.getBlocks().getArchived().hasBacklog() && isDiskSpaceLow();
+  }
+
+  /** Returns whether the archive tier holds the block after the tip, as after a lost index. */
+  public boolean isBehindArchiveTier() {
+    long nextHeight = store.getManifest().tip().height() + 1;
+    return store.getBlocks().getArchived().findFirstHeight(nextHeight).isPresent();
   }
 
   /** Returns the epoch of the next block. Thread-safe. */

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,9 +31,11 @@ final class Scrubber {
   private final DiskLedgerStore store;
   private final SegmentLog log;
   private final RepairFetcher fetcher;
+  private final BooleanSupplier isDiskSpaceLow;
   private final AtomicLong repairedBlockCount = new AtomicLong();
 
-  Scrubber(LedgerStorage storage, RepairFetcher fetcher) {
+  Scrubber(LedgerStorage storage, RepairFetcher fetcher, BooleanSupplier isDiskSpaceLow) {
+    this.isDiskSpaceLow = isDiskSpaceLow;
     store = storage.getStore();
     log = storage.getLog();
     this.fetcher = fetcher;
@@ -146,6 +149,12 @@ final class Scrubber {
       Manifest synced = store.getManifest();
       log.sync();
       for (long fileHeight : listFilesToRepair(firstHeight, synced).reversed()) {
+        // A run of lost objects can exceed the disk. A later call continues, after their upload.
+        if (store.getBlocks().getArchived().findFirstHeight(fileHeight).isPresent()
+            && isDiskSpaceLow.getAsBoolean()) {
+          LOG.warn("The repair of archived block {} waits for free disk space", fileHeight);
+          break;
+        }
         try {
           repairSegment(fileHeight, getEndHeight(fileHeight, synced));
         } catch (IOException e) {

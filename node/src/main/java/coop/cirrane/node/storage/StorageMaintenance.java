@@ -1,9 +1,11 @@
 package coop.cirrane.node.storage;
 
+import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.crypto.SignatureScheme;
+import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.node.objectstore.ArchiveWaits;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -18,6 +20,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +32,7 @@ public final class StorageMaintenance implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StorageMaintenance.class);
   private static final Duration REPAIR_INTERVAL = Duration.ofSeconds(10);
   private static final Duration GAP_QUERY_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration SPACE_CHECK_INTERVAL = Duration.ofSeconds(3);
   private static final Duration FIRST_PRUNE_DELAY = Duration.ofSeconds(5);
   private static final Duration PRUNE_INTERVAL = Duration.ofMinutes(10);
 
@@ -45,6 +49,7 @@ public final class StorageMaintenance implements AutoCloseable {
 
   private final LedgerStorage storage;
   private final StoragePeers peers;
+  private final RepairFetcher fetcher;
   private final Scrubber scrubber;
   private final OrphanGapFetcher orphanGapFetcher;
   private final HistoryHolders holders;
@@ -85,8 +90,8 @@ public final class StorageMaintenance implements AutoCloseable {
 
     this.retention = retention;
     peers = new StoragePeers(send, new HistoryServer(storage, retention.isPresent()));
-    RepairFetcher fetcher = new RepairFetcher(storage, scheme, peers, nodeId);
-    scrubber = new Scrubber(storage, fetcher);
+    fetcher = new RepairFetcher(storage, scheme, peers, nodeId);
+    scrubber = new Scrubber(storage, fetcher, storage::isDiskSpaceLow);
     orphanGapFetcher = new OrphanGapFetcher(storage, fetcher);
     holders = new HistoryHolders(storage, peers, nodeId);
     prunedHistoryMonitor = new PrunedHistoryMonitor(storage, holders, fetcher);
@@ -108,6 +113,13 @@ public final class StorageMaintenance implements AutoCloseable {
         TimeUnit.MILLISECONDS);
     scheduleTask(Duration.ZERO, GAP_QUERY_INTERVAL, this::queryGapHolders);
     scheduleTask(REPAIR_INTERVAL, this::repairReportedBlocks);
+    scheduleTask(
+        SPACE_CHECK_INTERVAL,
+        () -> {
+          if (storage.getStore().getManifest().gap().isPresent() && storage.isDiskSpaceLow()) {
+            freeSpaceForBackfill(System.currentTimeMillis());
+          }
+        });
     scheduleTask(
         HOLDER_CHECK_INTERVAL, () -> prunedHistoryMonitor.checkHolders(MIN_FREE_DISK_PERCENT));
     scheduleTask(SEGMENT_SCRUB_INTERVAL, this::maintainNextSegment);
@@ -182,6 +194,36 @@ public final class StorageMaintenance implements AutoCloseable {
     }
   }
 
+  /** The orphans of a lost index hold the blocks that the backfill stores again. */
+  void freeSpaceForBackfill(long wallTimeMs) throws IOException {
+    storage
+        .getLog()
+        .getOrphans()
+        .deleteRedundantFiles(
+            storage.getStore().getContiguousHeight(),
+            this::isRedundantRecord,
+            // A start drops the backfilled blocks that the index lacks.
+            () -> storage.getDatabase().flush(true));
+    if (retention.isPresent()) {
+      pruneHistory(retention.get(), wallTimeMs);
+    }
+  }
+
+  private boolean isRedundantRecord(long height, byte @Nullable [] record) {
+    DiskLedgerStore store = storage.getStore();
+    return height <= store.getManifest().pruned().height()
+        || store
+            .findIntactBlock(height)
+            .filter(
+                block ->
+                    record == null
+                        || ArchivedBlock.readWithoutResults(new ByteReader(record))
+                            .block()
+                            .hash()
+                            .equals(block.hash()))
+            .isPresent();
+  }
+
   /** Both this node's clock and the ledger's must have passed the period. */
   void pruneHistory(Duration period, long wallTimeMs) throws IOException {
     long ledgerTimeMs =
@@ -230,6 +272,10 @@ public final class StorageMaintenance implements AutoCloseable {
    */
   public Optional<Receipt> fetchReceipt(Digest proposalId, long knownEpoch) {
     return receiptFetcher.fetchReceipt(proposalId, knownEpoch);
+  }
+
+  RepairFetcher getFetcher() {
+    return fetcher;
   }
 
   Scrubber getScrubber() {

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -25,12 +26,14 @@ record BackfillTask(
     SyncClient client,
     PeerChooser peers,
     BackgroundBudget budget,
+    BooleanSupplier isDiskSpaceLow,
     CountDownLatch stopSignal)
     implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(BackfillTask.class);
 
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
   private static final int MAX_RETRY_DOUBLINGS = 8;
+  private static final Duration SPACE_CHECK_INTERVAL = Duration.ofMillis(250);
 
   /** Bounds the stay with a peer that delivers, since it may do so slowly. */
   private static final int REQUESTS_PER_DRAW = 16;
@@ -41,10 +44,22 @@ record BackfillTask(
     int failureCount = 0;
     int requestCount = 0;
     String peerId = drawPeerId();
+    long startHeight = backfill.getHeight();
     Duration delay = Duration.ZERO;
     while (!backfill.isComplete()) {
       if (Uninterruptibles.awaitUninterruptibly(stopSignal, delay)) {
         return;
+      }
+      // The first stored block tells the pruner and the archive tier which ones they may remove.
+      if (backfill.getHeight() > startHeight && isDiskSpaceLow.getAsBoolean()) {
+        if (logLimiter.tryAcquire()) {
+          LOG.warn(
+              "the backfill waits at {} of {} blocks for free disk space; if neither retention nor an archive tier frees it, enlarge the disk",
+              backfill.getHeight(),
+              backfill.getEndHeight());
+        }
+        delay = SPACE_CHECK_INTERVAL;
+        continue;
       }
       if (logLimiter.tryAcquire()) {
         LOG.info(

@@ -61,6 +61,9 @@ public final class LedgerSync implements AutoCloseable {
    */
   public record Settings(long maxReplayCost, Duration requestTimeout) {
     public static final Settings DEFAULT = new Settings(200_000, Duration.ofSeconds(4));
+
+    /** For a disk that cannot hold the history: only a backfill waits for free space. */
+    public static final Settings SHORT_REPLAY = new Settings(2_000, DEFAULT.requestTimeout);
   }
 
   /** Builds Merkle consistency proofs, like {@code LedgerArchive.proveConsistency}. */
@@ -164,6 +167,7 @@ public final class LedgerSync implements AutoCloseable {
   public void startBackfill(
       BiConsumer<ExecutedBlock, Optional<Head>> storeBlock,
       BackgroundBudget budget,
+      BooleanSupplier isDiskSpaceLow,
       MeterRegistry registry,
       Consumer<Throwable> onFailure) {
     Optional<HistoryBackfill> backfill = HistoryBackfill.open(ledger, storeBlock);
@@ -178,7 +182,9 @@ public final class LedgerSync implements AutoCloseable {
               .name("sync-backfill")
               .daemon()
               .uncaughtExceptionHandler((_, failure) -> onFailure.accept(failure))
-              .start(new BackfillTask(backfill.get(), client, peers, budget, stopSignal));
+              .start(
+                  new BackfillTask(
+                      backfill.get(), client, peers, budget, isDiskSpaceLow, stopSignal));
     }
   }
 

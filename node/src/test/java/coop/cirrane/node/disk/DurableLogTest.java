@@ -154,6 +154,15 @@ class DurableLogTest {
     }
   }
 
+  @Test
+  void knownIssueTwoUnreadablePagesOfAnUnsyncedAppendStopTheStart() throws Exception {
+    History history = writeHistory(LogType.JOURNAL);
+    Page page = history.next.listChangedPages(history.synced).getFirst();
+    history.next.replaceDirectory(directory);
+    Result result = runStart(LogType.JOURNAL, page, new Fault(2, 2, Integer.MAX_VALUE));
+    assertTrue(result.exitCode() != 0 && result.output().contains("cannot read"), result.output());
+  }
+
   /** A start may stop, and the segments may leave records to peers and to the next start. */
   @ParameterizedTest
   @MethodSource("listFolioFaults")

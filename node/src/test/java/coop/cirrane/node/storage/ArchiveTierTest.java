@@ -1,5 +1,6 @@
 package coop.cirrane.node.storage;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -20,6 +21,7 @@ import coop.cirrane.node.objectstore.ArchiveUrl;
 import coop.cirrane.node.objectstore.ArchiveWaits;
 import coop.cirrane.node.objectstore.ObjectStore;
 import coop.cirrane.node.runtime.Resources;
+import coop.cirrane.node.storage.segment.ArchivedSegments;
 import coop.cirrane.node.storage.segment.SegmentFile;
 import coop.cirrane.node.storage.segment.SegmentReference;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -28,6 +30,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -36,12 +39,15 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Moves the small segments of a random ledger to a directory, through a store that fails on demand.
@@ -58,6 +64,8 @@ class ArchiveTierTest {
   private volatile IoTask onOperation = () -> {};
 
   private volatile boolean corruptsWrites;
+  private final AtomicInteger segmentReadCount = new AtomicInteger();
+  private long clockNs;
 
   private static RandomLedger createLedger() {
     RandomLedger ledger = RandomLedger.create(5, 70);
@@ -84,6 +92,7 @@ class ArchiveTierTest {
     @Override
     public byte[] readRange(String name, long offset, int byteCount) throws IOException {
       onOperation.run();
+      segmentReadCount.addAndGet(name.endsWith(".seg") ? 1 : 0);
       return store.readRange(name, offset, byteCount);
     }
 
@@ -134,7 +143,12 @@ class ArchiveTierTest {
   }
 
   private ArchiveStatus runPass() {
-    ArchiveWaits.runWithWaits(() -> tier.runPass(Long.MAX_VALUE));
+    return runPassAfter(Duration.ofHours(1));
+  }
+
+  private ArchiveStatus runPassAfter(Duration delay) {
+    clockNs += delay.toNanos();
+    ArchiveWaits.runWithWaits(() -> tier.runPass(Long.MAX_VALUE, () -> clockNs));
     return getStatus();
   }
 
@@ -193,7 +207,7 @@ class ArchiveTierTest {
     ArchiveConfig ownSegments =
         new ArchiveConfig(storage.getLog().getDirectory().toString(), 0, null);
     try (ArchiveTier other = ArchiveTier.open(storage, LEDGER.getNetwork().scheme(), ownSegments)) {
-      other.runPass(Long.MAX_VALUE);
+      other.runPass(Long.MAX_VALUE, System::nanoTime);
     }
     assertTrue(getStatus().fault().contains("data directory"));
   }
@@ -265,6 +279,163 @@ class ArchiveTierTest {
         "a retry finds the fetched block", () -> storage.getLedger().readChain(1, 0).isPresent());
     assertNull(runPass().fault());
     assertEquals(Set.of(), storage.getStore().getBlocks().getDamagedHeights());
+  }
+
+  private void swapArchiveWith(Path other) throws IOException {
+    Path temporary = Files.move(getArchive(), directory.resolve("swapped"));
+    Files.move(other, getArchive());
+    Files.move(temporary, other);
+  }
+
+  @ParameterizedTest(name = "hasStrayMarker={0}")
+  @ValueSource(booleans = {false, true})
+  void movesNothingBelowAMountPointBeforeTheFirstSegment(boolean hasStrayMarker)
+      throws IOException {
+    restart(32);
+    assertNull(runPass().fault());
+    Path mountPoint = Files.createDirectory(directory.resolve("mount-point"));
+    if (hasStrayMarker) {
+      Files.copy(
+          getArchive().resolve(ArchivedSegments.MARKER_NAME),
+          mountPoint.resolve(ArchivedSegments.MARKER_NAME));
+    }
+    swapArchiveWith(mountPoint);
+    restart();
+    ArchiveStatus status = runPass();
+    assertEquals(0, status.segmentCount());
+    assertTrue(status.fault().contains("not mounted"), status.fault());
+    assertEquals(hasStrayMarker ? 1 : 0, new FaultyStore().listObjects().size());
+    swapArchiveWith(mountPoint);
+    assertArchived();
+  }
+
+  @Test
+  void keepsASegmentIfTheArchiveIsUnmountedDuringAPass() throws IOException {
+    restart();
+    Path mountPoint = Files.createDirectory(directory.resolve("mount-point"));
+    AtomicInteger operationCount = new AtomicInteger();
+    onOperation =
+        () -> {
+          // The first operation after the first segment has moved.
+          if (getStatus().segmentCount() == 1
+              && storage.getLog().listFirstHeights().first() > 1
+              && operationCount.getAndIncrement() == 0) {
+            swapArchiveWith(mountPoint);
+          }
+        };
+    assertEquals(1, runPass().segmentCount());
+    swapArchiveWith(mountPoint);
+    assertArchived();
+    assertEquals(getStatus().lastHeight(), auditSource(getArchive()));
+  }
+
+  @Test
+  void anUnmountedArchiveIsNeitherConfirmedNorAuditedAsDamaged() throws IOException {
+    restart();
+    assertArchived();
+    HistoryServer server = new HistoryServer(storage, false);
+    var request = new StorageMessage.HoldingRequest(LEDGER.getHeight());
+    assertEquals(
+        new StorageMessage.HoldingResponse(LEDGER.getHeight()), server.createResponse(request));
+    swapArchiveWith(Files.createDirectory(directory.resolve("mount-point")));
+    assertNotNull(runPass().fault());
+    assertEquals(new StorageMessage.HoldingResponse(0), server.createResponse(request));
+    assertThrows(IOException.class, () -> auditSource(getData()));
+  }
+
+  @Test
+  void reportsAnOperationThatDoesNotReturn() throws IOException {
+    restart(32);
+    ArchivedSegments archived = storage.getStore().getBlocks().getArchived();
+    Supplier<String> getLaterFault =
+        () ->
+            archived
+                .findStatus(System.nanoTime() + Duration.ofSeconds(61).toNanos())
+                .orElseThrow()
+                .fault();
+    Set<String> faults = new HashSet<>();
+    onOperation = () -> faults.add(getLaterFault.get());
+    assertNull(runPass().fault());
+    assertEquals(Set.of("it has not answered for 60 s"), faults);
+    assertNull(getLaterFault.get());
+  }
+
+  @ParameterizedTest(name = "isReferenced={0}")
+  @ValueSource(booleans = {false, true})
+  void downloadsADamagedObjectAtGrowingIntervals(boolean isReferenced) throws IOException {
+    restart();
+    Path object = getArchive().resolve(SegmentFile.formatName(1));
+    if (isReferenced) {
+      assertArchived();
+      flipBit(object);
+      storage.getStore().getBlocks().getArchived().setDamaged(1, true);
+    } else {
+      Files.copy(storage.getLog().getPath(1), Files.createDirectory(getArchive()).resolve(object));
+      flipBit(object);
+    }
+    segmentReadCount.set(0);
+    for (int second = 0; second < 3_600; second += 5) {
+      assertNotNull(runPassAfter(Duration.ofSeconds(5)).fault());
+    }
+    assertEquals(6, segmentReadCount.get());
+    flipBit(object);
+    assertArchived();
+  }
+
+  @Test
+  void takesAnArchivedBlockThatIsNotFetchedYetForNoDamage() throws IOException {
+    restart();
+    assertArchived();
+    restart();
+    CountDownLatch answer = new CountDownLatch(1);
+    onOperation = () -> Uninterruptibles.awaitUninterruptibly(answer);
+    try {
+      assertThrows(HistoryUnavailableException.class, () -> storage.getStore().findBlock(1));
+    } finally {
+      answer.countDown();
+    }
+    assertTrue(storage.getDatabase().isUsable());
+  }
+
+  @Test
+  void checksAKnownObjectWithoutLocalSpace() throws IOException {
+    restart();
+    assertArchived();
+    resources.close();
+    LedgerStorage.deleteDirectory(getData().resolve(LedgerStorage.INDEX_DIRECTORY));
+    try (LedgerStorage rebuilt = LEDGER.openStorage(getData())) {
+      assertTrue(rebuilt.isBehindArchiveTier());
+    }
+    restart();
+    assertFalse(storage.isBehindArchiveTier());
+    Path temporaryFile = getData().resolve("segments/archived/transfer.tmp");
+    onOperation = () -> assertFalse(Files.exists(temporaryFile));
+    assertArchived();
+  }
+
+  @Test
+  void refillsAnEmptiedArchiveWithinTheFreeSpace() throws IOException {
+    restart();
+    assertArchived();
+    for (long height : storage.getStore().getBlocks().getArchived().listFirstHeights()) {
+      Files.delete(getArchive().resolve(SegmentFile.formatName(height)));
+    }
+    restart();
+    int maxFileCount = storage.getLog().listFirstHeights().size() + 5;
+    assertTrue(runPass().damagedSegmentCount() > 10);
+    try (LedgerStorage peer = LEDGER.openFilledStorage(directory.resolve("peer"));
+        StorageMaintenance maintenance =
+            TestRepairs.createMaintenance(storage, LEDGER.getNetwork().scheme(), peer)) {
+      IntSupplier countFiles = () -> storage.getLog().listFirstHeights().size();
+      Scrubber scrubber =
+          new Scrubber(
+              storage, maintenance.getFetcher(), () -> countFiles.getAsInt() >= maxFileCount);
+      for (int round = 0; round < 40 && runPass().damagedSegmentCount() > 0; round++) {
+        ArchiveWaits.runWithWaits(() -> assertDoesNotThrow(scrubber::repairReportedBlocks));
+        assertTrue(countFiles.getAsInt() <= maxFileCount);
+      }
+    }
+    assertArchived();
   }
 
   enum Damage {

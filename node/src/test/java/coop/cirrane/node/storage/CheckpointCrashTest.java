@@ -10,8 +10,10 @@ import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.checkpoint.HistoryBackfill;
 import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.node.disk.StorageException;
+import coop.cirrane.node.storage.segment.SegmentFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -115,6 +117,30 @@ class CheckpointCrashTest {
       runBackfill(ledger, storage, -1);
       assertThrows(HistoryUnavailableException.class, () -> reader.checkHeld(0, ledgerSize));
       new EntryReader(storage.getStore()).checkHeld(0, ledgerSize);
+    }
+  }
+
+  @Test
+  void deletesAnOrphanOnlyAfterTheBackfillHasStoredItsBlocks() throws Exception {
+    RandomLedger ledger = RandomLedger.create(4, 90);
+    ledger.openFilledStorage(directory).close();
+    List<Path> files = TestFiles.listSegments(directory);
+    assertTrue(files.size() >= 4);
+    long thirdHeight =
+        SegmentFile.listFiles(files.getFirst().getParent()).keySet().stream().toList().get(2);
+    Files.delete(files.getFirst());
+    LedgerStorage.deleteDirectory(directory.resolve(LedgerStorage.INDEX_DIRECTORY));
+    try (LedgerStorage storage = ledger.openStorage(directory);
+        StorageMaintenance maintenance =
+            TestRepairs.createMaintenance(storage, ledger.getNetwork().scheme(), storage)) {
+      importCheckpoint(ledger, storage);
+      for (long height : List.of(thirdHeight - 2, thirdHeight - 1)) {
+        assertThrows(Crash.class, () -> runBackfill(ledger, storage, height));
+        maintenance.freeSpaceForBackfill(0);
+        assertEquals(
+            height < thirdHeight - 1, storage.getStore().findOrphanedBlock(height).isPresent());
+        assertTrue(storage.getStore().findOrphanedBlock(thirdHeight).isPresent());
+      }
     }
   }
 

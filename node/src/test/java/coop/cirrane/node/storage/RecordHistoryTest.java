@@ -19,6 +19,7 @@ import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.checkpoint.HistoryBackfill;
 import coop.cirrane.ledger.engine.EngineChain;
+import coop.cirrane.ledger.engine.HeaderLogStore;
 import coop.cirrane.node.disk.StorageException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -77,6 +78,23 @@ class RecordHistoryTest {
     }
     try (LedgerStorage storage = ledger.openStorage(data)) {
       ledger.assertComplete(storage);
+    }
+  }
+
+  @Test
+  void knownIssuePruningKeepsTheHeaderLog() throws IOException {
+    RandomLedger ledger = createLedger(false, 60);
+    ledger.getChain().advanceTime(100_000);
+    ledger.addBlocks(30);
+    try (LedgerStorage peer = ledger.openFilledStorage(directory.resolve("peer"));
+        LedgerStorage storage = ledger.openFilledStorage(directory.resolve("data"));
+        StorageMaintenance maintenance =
+            TestRepairs.createMaintenance(storage, ledger.getNetwork().scheme(), peer)) {
+      maintenance.getPruner().pruneBefore(ledger.getChain().getTimeMs());
+      assertTrue(storage.getStore().getManifest().pruned().height() > 2);
+      assertEquals(
+          peer.getStore().getHeaderLogNode(0, 0),
+          new HeaderLogStore(storage.getStore()).getNode(0, 0));
     }
   }
 

@@ -19,6 +19,7 @@ import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.epoch.SnapshotChange;
+import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.VerificationException;
@@ -47,6 +48,7 @@ import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -471,6 +473,62 @@ class StorageMaintenanceTest {
             () -> archive.findDecisions(pruned.computeId().toHex(), 1))) {
       assertThrows(HistoryUnavailableException.class, query);
     }
+  }
+
+  @Test
+  void prunedNodeDoesNotListTheMatchesOfAPrefixAsComplete() throws IOException {
+    startNode();
+    pruneAll();
+    LedgerArchive archive = storage.getArchive();
+    Entry last = archive.readEntries(archive.getLedgerSize() - 1, 1).getFirst();
+    String id = ((Entry.Decision) last.content()).proposalId().toHex();
+    assertEquals(1, archive.findDecisions(id, 10).size());
+    assertThrows(
+        HistoryUnavailableException.class, () -> archive.findDecisions(id.substring(0, 8), 10));
+  }
+
+  @Test
+  void knownIssueNoNodeFetchesPrunedBlocksFromHoldersThatABoundaryRemoved() throws IOException {
+    startNode();
+    pruneAll();
+    changeEpoch();
+    // No node of the new snapshot holds the blocks.
+    hasRetention = _ -> true;
+    editResponse =
+        response ->
+            response instanceof StorageMessage.BlocksResponse
+                ? new StorageMessage.BlocksResponse(List.of())
+                : response;
+    maintenance.getPrunedHistoryMonitor().checkHolders(0);
+    assertTrue(maintenance.getPrunedHistoryMonitor().getUnconfirmedBlockCount() > 0);
+    assertEquals(Optional.empty(), storage.getLedger().readChain(1, 0));
+  }
+
+  @Test
+  void knownIssueAPrunedNodeCannotFindTheValueBeforeAScheduledOneOfEarlierRules()
+      throws IOException {
+    TestChain chain = sample.chain();
+    long effectiveMs = chain.getTimeMs() + Duration.ofDays(1).toMillis();
+    chain.approveProposals(
+        chain
+            .network()
+            .createProposal(
+                List.of(
+                    new KeyChange(
+                        ProposalType.DISPATCH_RULE, "reserve", "8", Proposal.ANY_VERSION)),
+                "",
+                OptionalLong.of(effectiveMs),
+                chain.getTimeMs() + 60_000));
+    startNode();
+    LedgerArchive archive = storage.getArchive();
+    KeyValue latest = archive.findLatestValue(ProposalType.DISPATCH_RULE, "reserve").orElseThrow();
+    Supplier<Optional<KeyValue>> findValue =
+        () ->
+            archive.findValueInForce(
+                ProposalType.DISPATCH_RULE, "reserve", latest, Long.MAX_VALUE, effectiveMs - 1);
+    assertEquals("7", findValue.get().orElseThrow().value());
+    pruneAll();
+    assertThrows(HistoryUnavailableException.class, findValue::get);
   }
 
   /** Starts a wiped node from a checkpoint at the tip. */

@@ -252,9 +252,40 @@ class LedgerSyncTest {
     sync.startBackfill(
         storage.getStore()::backfill,
         new BackgroundBudget(),
+        () -> false,
         new SimpleMeterRegistry(),
         failures::add);
     TestSupport.waitUntil("the backfill", () -> storage.getStore().getContiguousHeight() == 100);
+  }
+
+  @Test
+  void backfillsOnlyOneResponseUntilTheDiskHasSpace() throws Exception {
+    extendChain(100);
+    AtomicInteger segmentCount = new AtomicInteger();
+    for (NodeInfo node : Iterables.skip(chain.getState().epoch().snapshot().nodes(), 1)) {
+      startPeer(
+          node.nodeId(),
+          chainStore,
+          body ->
+              Optional.of(
+                  body instanceof SyncMessage.Chain && segmentCount.getAndIncrement() == 0
+                      ? new SyncMessage.Chain(chainStore.readChain(1, 0, 1))
+                      : body));
+    }
+    restartNode();
+    assertTrue(sync.fetchCheckpointIfBehind(PROBE_TIMEOUT));
+
+    List<Long> heightsWithoutSpace = new CopyOnWriteArrayList<>();
+    sync.startBackfill(
+        storage.getStore()::backfill,
+        new BackgroundBudget(),
+        () ->
+            heightsWithoutSpace.size() < 3
+                && heightsWithoutSpace.add(storage.getStore().getContiguousHeight()),
+        new SimpleMeterRegistry(),
+        failures::add);
+    TestSupport.waitUntil("the backfill", () -> storage.getStore().getContiguousHeight() == 100);
+    assertEquals(List.of(1L, 1L, 1L), heightsWithoutSpace);
   }
 
   private static void changeWeight(TestChain target, int weight) {
@@ -345,6 +376,7 @@ class LedgerSyncTest {
     sync.startBackfill(
         storage.getStore()::backfill,
         new BackgroundBudget(),
+        () -> false,
         new SimpleMeterRegistry(),
         failures::add);
     TestSupport.waitUntil(
@@ -388,7 +420,7 @@ class LedgerSyncTest {
     }
     SimpleMeterRegistry registry = new SimpleMeterRegistry();
     sync.startBackfill(
-        storage.getStore()::backfill, new BackgroundBudget(), registry, failures::add);
+        storage.getStore()::backfill, new BackgroundBudget(), () -> false, registry, failures::add);
     TestSupport.waitUntil(
         "the backfill", () -> registry.get("cirrane.sync.missing.blocks").gauge().value() == 0);
     restartNode();
@@ -531,6 +563,7 @@ class LedgerSyncTest {
     sync.startBackfill(
         storage.getStore()::backfill,
         new BackgroundBudget(),
+        () -> false,
         new SimpleMeterRegistry(),
         failures::add);
     for (long height = 0;

@@ -10,12 +10,12 @@ import coop.cirrane.node.disk.DurableFiles;
 import coop.cirrane.node.objectstore.ArchiveUrl;
 import coop.cirrane.node.objectstore.ArchiveWaits;
 import coop.cirrane.node.objectstore.ObjectStore;
-import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -68,6 +68,9 @@ public final class ArchivedSegments implements Closeable {
    */
   private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
 
+  /** A hard mount without its server blocks a call for ever. */
+  private static final Duration MAX_TIER_WAIT = Duration.ofMinutes(1);
+
   private static final int THREAD_COUNT = 4;
   private static final int MAX_CACHED_PIECE_COUNT = 48;
 
@@ -92,10 +95,12 @@ public final class ArchivedSegments implements Closeable {
   private volatile @Nullable String readFault;
   private volatile long readFaultTimeNs;
   private volatile @Nullable String tierFault;
+  private volatile OptionalLong tierProgressTimeNs = OptionalLong.empty();
+  private volatile boolean hasBacklog;
 
   private record Extent(long endHeight, int byteCount) {}
 
-  private record Connection(ObjectStore store, byte[] marker, ExecutorService threads) {}
+  private record Connection(ObjectStore store, ArchiveClaim claim, ExecutorService threads) {}
 
   /** The archive has not answered, which says nothing about the record. */
   public static final class UnavailableException extends IOException {
@@ -121,10 +126,11 @@ public final class ArchivedSegments implements Closeable {
   /** Takes over {@code store}, and contacts nothing yet. */
   @SuppressWarnings("ThreadPriorityCheck") // On one core, the replica goes first.
   public void connect(ArchiveUrl url, ObjectStore store, Digest ledgerId) throws IOException {
+    Path idFile = directory.resolve(ArchiveClaim.ID_NAME);
     connection =
         new Connection(
             store,
-            (ledgerId.toHex() + "\n").getBytes(StandardCharsets.US_ASCII),
+            new ArchiveClaim(store, ledgerId, idFile),
             new ThreadPoolExecutor(
                 THREAD_COUNT,
                 THREAD_COUNT,
@@ -137,9 +143,15 @@ public final class ArchivedSegments implements Closeable {
                     .daemon()
                     .factory()));
     DurableFiles.createDirectories(directory);
-    DurableFiles.replace(
-        directory.resolve(SegmentReference.URL_FILE),
-        (url + "\n").getBytes(StandardCharsets.UTF_8));
+    Path urlFile = directory.resolve(SegmentReference.URL_FILE);
+    byte[] urlLine = (url + "\n").getBytes(StandardCharsets.UTF_8);
+    // Until a segment has moved, another URL is a new archive.
+    if (extents.isEmpty()
+        && Files.exists(urlFile)
+        && !Arrays.equals(Files.readAllBytes(urlFile), urlLine)) {
+      Files.deleteIfExists(idFile);
+    }
+    DurableFiles.replace(urlFile, urlLine);
   }
 
   public Path getDirectory() {
@@ -214,22 +226,7 @@ public final class ArchivedSegments implements Closeable {
    * unmarked one.
    */
   public void checkMarker(boolean mayCreate) throws IOException {
-    Connection current = requireNonNull(connection);
-    try {
-      if (!Arrays.equals(
-          current.store.readRange(MARKER_NAME, 0, current.marker.length + 1), current.marker)) {
-        throw new UnavailableException("its object " + MARKER_NAME + " names another ledger");
-      }
-    } catch (NoSuchFileException _) {
-      if (!mayCreate || !extents.isEmpty()) {
-        throw new UnavailableException(
-            "it lacks the object "
-                + MARKER_NAME
-                + ", so it is not mounted, or is not the archive of these segments");
-      }
-      current.store.writeObject(
-          MARKER_NAME, () -> new ByteArrayInputStream(current.marker), current.marker.length, true);
-    }
+    requireNonNull(connection).claim.checkLocation(mayCreate, extents.isEmpty());
   }
 
   /**
@@ -376,13 +373,35 @@ public final class ArchivedSegments implements Closeable {
     piecesByHash.cleanUp();
   }
 
+  /** Records that the background work has just advanced, and whether it waits for the archive. */
+  public void recordTierProgress(boolean isWaiting) {
+    tierProgressTimeNs = isWaiting ? OptionalLong.of(System.nanoTime()) : OptionalLong.empty();
+  }
+
+  /** Returns whether a local segment is due to move. */
+  public boolean hasBacklog() {
+    return hasBacklog;
+  }
+
+  public void setBacklog(boolean hasBacklog) {
+    this.hasBacklog = hasBacklog;
+  }
+
   public Optional<ArchiveStatus> findStatus() {
+    return findStatus(System.nanoTime());
+  }
+
+  public Optional<ArchiveStatus> findStatus(long nowNs) {
     if (connection == null) {
       return Optional.empty();
     }
     SortedSet<Long> damaged = listDamagedSegments();
     String fault =
         Stream.of(
+                tierProgressTimeNs.stream()
+                        .anyMatch(timeNs -> nowNs - timeNs > MAX_TIER_WAIT.toNanos())
+                    ? "it has not answered for " + MAX_TIER_WAIT.toSeconds() + " s"
+                    : null,
                 tierFault,
                 findReadFault(Duration.ofSeconds(30)),
                 damaged.isEmpty()

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,50 @@ public final class OrphanFiles {
     DurableFiles.syncParent(segment);
   }
 
+  /**
+   * Deletes each file that starts at or before {@code maxHeight}, and all of whose records {@code
+   * isRedundant} accepts. A damaged record is null. {@code syncCopies} runs before a deletion.
+   */
+  public void deleteRedundantFiles(
+      long maxHeight, BiPredicate<Long, byte @Nullable []> isRedundant, Runnable syncCopies)
+      throws IOException {
+    for (Path path : listPaths(maxHeight)) {
+      if (isRedundantFile(path, isRedundant)) {
+        syncCopies.run();
+        deleteFile(path);
+        LOG.info("Deleted {}, whose blocks are stored again or pruned", path);
+      }
+    }
+  }
+
+  private synchronized List<Path> listPaths(long maxHeight) {
+    return pathsByFirstHeight.headMap(maxHeight, true).values().stream()
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private boolean isRedundantFile(Path path, BiPredicate<Long, byte @Nullable []> isRedundant) {
+    long firstHeight = SegmentFile.parseFirstHeight(path);
+    try (SegmentFile file = new SegmentFile(path, firstHeight)) {
+      SegmentFile.Scan scan = scanFile(path, file);
+      boolean isAccepted = !scan.hasReadFailure();
+      for (int index = scan.count() - 1; isAccepted && index >= 0; index--) {
+        long height = firstHeight + index;
+        isAccepted = isRedundant.test(height, file.readPayload(scan.offsets()[index], height));
+      }
+      return isAccepted;
+    } catch (IOException _) {
+      return false; // The file is unreadable, or the operator has deleted it.
+    }
+  }
+
+  private synchronized void deleteFile(Path path) throws IOException {
+    Files.deleteIfExists(path);
+    scans.remove(path);
+    getPaths(path).remove(path);
+    pathsByFirstHeight.remove(SegmentFile.parseFirstHeight(path), List.of());
+  }
+
   /** Makes the next reads search the pages again that were unreadable. */
   public synchronized void discardFailedScans() {
     scans.values().removeIf(SegmentFile.Scan::hasReadFailure);
@@ -100,7 +145,7 @@ public final class OrphanFiles {
     return lastHeight;
   }
 
-  private SegmentFile.Scan scanFile(Path path, SegmentFile file) throws IOException {
+  private synchronized SegmentFile.Scan scanFile(Path path, SegmentFile file) throws IOException {
     SegmentFile.Scan scan = scans.get(path);
     if (scan == null) {
       scan = file.scan();

@@ -9,6 +9,8 @@ import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.node.disk.DurableFiles;
+import coop.cirrane.node.objectstore.ObjectStore;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -20,6 +22,7 @@ import java.util.Locale;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +43,7 @@ public record SegmentReference(
   /** A segment ends with the record that passes its size limit, so this leaves much slack. */
   public static final int MAX_BYTE_COUNT = 256 << 20;
 
+  /** A divisor of {@link ObjectStore#RANGE_BYTES}. */
   static final int PIECE_BYTES = 256 << 10;
 
   private static final int FORMAT_VERSION = 1;
@@ -61,24 +65,34 @@ public record SegmentReference(
   /** Requires a sealed file of {@code recordCount} records. */
   public static SegmentReference create(Path file, long firstHeight, int recordCount)
       throws IOException {
-    return new SegmentReference(
-        firstHeight, recordCount, Math.toIntExact(Files.size(file)), hashPieces(file));
+    try (InputStream input = Files.newInputStream(file)) {
+      return new SegmentReference(
+          firstHeight, recordCount, Math.toIntExact(Files.size(file)), hashPieces(input));
+    }
   }
 
-  private static List<Digest> hashPieces(Path file) throws IOException {
+  private static List<Digest> hashPieces(InputStream input) throws IOException {
     List<Digest> hashes = new ArrayList<>();
-    try (InputStream input = Files.newInputStream(file)) {
-      for (byte[] piece = input.readNBytes(PIECE_BYTES);
-          piece.length > 0;
-          piece = input.readNBytes(PIECE_BYTES)) {
-        hashes.add(Digest.hash(piece));
-      }
+    for (byte[] piece = input.readNBytes(PIECE_BYTES);
+        piece.length > 0;
+        piece = input.readNBytes(PIECE_BYTES)) {
+      hashes.add(Digest.hash(piece));
     }
     return hashes;
   }
 
-  public boolean matchesFile(Path file) throws IOException {
-    return hashPieces(file).equals(pieceHashes);
+  /**
+   * Reads the whole object, without using the local disk. {@code onRead} gets the size of each
+   * part.
+   */
+  public boolean matchesObject(ObjectStore store, IntConsumer onRead) throws IOException {
+    List<Digest> hashes = new ArrayList<>();
+    for (int offset = 0; offset <= byteCount; offset += ObjectStore.RANGE_BYTES) {
+      byte[] bytes = store.readRange(getObjectName(), offset, ObjectStore.RANGE_BYTES);
+      onRead.accept(bytes.length);
+      hashes.addAll(hashPieces(new ByteArrayInputStream(bytes)));
+    }
+    return hashes.equals(pieceHashes);
   }
 
   public long getEndHeight() {

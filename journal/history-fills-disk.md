@@ -1,0 +1,30 @@
+# A lost index filled the disk of a pruned or archiving node
+
+**Found by** model-run tests of the operator's tools, on volumes of 280 and 300 MB with 500 to 600 MB of history. After the loss of `index/`, the node downloaded the history at about 25 MB/s, and every start then exited on the full disk.
+
+**Cause.** Nothing looked at the free space. Pruning ran every 10 minutes. The tier freed 8 MiB/s, and needed 64 MB of the same disk to check an object. The old segments stayed as orphans.
+
+**Options.**
+
+| Option | Result |
+| --- | --- |
+| A pruning node skips the old blocks | Its header log, vote archive and retained entries come from executing them |
+| Do not store the blocks that the archive holds | The state reads recent blocks on threads that must not wait for an archive |
+| Pause the catch-up | It runs on the replica thread, and the node does not vote until it ends |
+| Pause the backfill below 15% of free space | A disk of 4 TB would stop with 600 GB free |
+| Pause it below 1 GiB plus the index, which a compaction can need, and at most 15% | Chosen |
+
+**Fix.**
+
+- The backfill pauses at that reserve, after its first response: that one tells the pruner and the tier which blocks the old state needs.
+- During a pause, the node prunes every 3 s. It deletes an orphan once each of its blocks is pruned, or is synced in the log with the same hash. Otherwise the retained period would need its space twice.
+- A node with retention or a tier that starts without history takes a checkpoint from a lag of 2,000 entries on, so that the history arrives through the backfill.
+- The tier checks an object as a stream. Only an upload and an adoption need the temporary file.
+- The repair of archived segments pauses too, and so does a mirror whose tier has a backlog.
+
+**Cost.** One `statvfs` and two RocksDB properties per response of about 1 MiB. A node whose history does not fit now runs with a gap and a warning, where it used to exit.
+
+**Limit.** If no peer delivers a checkpoint, the catch-up is unbounded as before. The backfill needs space for the blocks between the opening of a proposal and its deadline.
+
+**Tests.** `LedgerSyncTest.backfillsOnlyOneResponseUntilTheDiskHasSpace`, `CheckpointCrashTest.deletesAnOrphanOnlyAfterTheBackfillHasStoredItsBlocks`, `ArchiveTierTest.checksAKnownObjectWithoutLocalSpace`
+and `refillsAnEmptiedArchiveWithinTheFreeSpace`. Each fails without its part of the fix. The choice of a checkpoint was run on real nodes only, and the mirror's pause has no test.
