@@ -124,9 +124,16 @@ public final class CheckpointImport {
         store.findLatestHead().filter(local -> local.header().excludes(nextFinal)).isEmpty(),
         "the checkpoint is on another branch than the local head");
 
+    // EngineImport verifies the blocks that an interrupted import has staged.
+    byte[] firstBlockKey = StateKeys.forImportedBlock(0);
     store.writeState(
         List.of(
-            staging.createDeleteRange(StateKeys.forTip(), StateKeys.forCommittedStart()),
+            staging.createDeleteRange(StateKeys.forTip(), firstBlockKey),
+            staging.createDeleteRange(
+                header.extension().isPresent()
+                    ? StateKeys.forImportedBlock(Long.MAX_VALUE)
+                    : firstBlockKey,
+                StateKeys.forCommittedStart()),
             MapImport.createDeletion(staging)));
     fetchLog(tip);
     deleteUnexpectedRows();

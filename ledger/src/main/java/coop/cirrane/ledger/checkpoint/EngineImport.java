@@ -16,12 +16,14 @@ import coop.cirrane.ledger.engine.LedgerEngine;
 import coop.cirrane.ledger.page.StoredPages;
 import coop.cirrane.ledger.table.EngineKeys;
 import coop.cirrane.ledger.table.MerkleNode;
+import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.ledger.table.StateKeys;
 import coop.cirrane.ledger.table.StateTable;
 import coop.cirrane.ledger.values.ChunkRequest;
 import coop.cirrane.ledger.values.MapChunk;
 import coop.cirrane.ledger.values.MapImport;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +45,9 @@ final class EngineImport {
   private final BlockHeader tipHeader;
   private final HeaderExtension extension;
   private final StoredPages pages;
+
+  /** The heights of the staged blocks that this import has verified. */
+  private final Set<Long> verifiedHeights = new HashSet<>();
 
   /** The hash that the next older replayed block must have. */
   private Digest expectedHash;
@@ -68,22 +73,32 @@ final class EngineImport {
       fetchOpeningBlocks(window, firstReplayedHeight);
       fetchPaths(window);
     }
+    deleteUnverifiedBlocks();
     fetchMap();
     store.writeState(LedgerEngine.listCheckpointChanges(staging, tipHeader));
   }
 
+  /** Each block gives the hash of the next older one, so a staged block splits the requests. */
   private void fetchReplayedBlocks(long firstHeight) throws CheckpointException {
-    List<RowRequest> requests = new ArrayList<>();
-    for (long height = tipHeader.height(); height >= firstHeight; height--) {
-      requests.add(new RowRequest(StateKeys.forImportedBlock(height), Digest.ZERO));
-    }
-    if (!requests.isEmpty()) {
+    long height = tipHeader.height();
+    while (height >= firstHeight) {
+      Optional<Block> staged = findStagedBlock(height, expectedHash);
+      if (staged.isPresent()) {
+        expectedHash = staged.get().header().parentHash();
+        height--;
+        continue;
+      }
+      List<RowRequest> requests = new ArrayList<>();
+      do {
+        requests.add(new RowRequest(StateKeys.forImportedBlock(height--), Digest.ZERO));
+      } while (height >= firstHeight
+          && staging.getState(StateKeys.forImportedBlock(height)) == null);
       source.fetchRows(
           requests,
           true,
           (request, row) -> {
             Optional<Block> block = stageBlock(request, row, expectedHash);
-            block.ifPresent(staged -> expectedHash = staged.header().parentHash());
+            block.ifPresent(fetched -> expectedHash = fetched.header().parentHash());
             return block.isPresent();
           });
     }
@@ -93,7 +108,9 @@ final class EngineImport {
       throws CheckpointException {
     Map<Long, Digest> hashesByHeight = new TreeMap<>();
     for (StoredPages.Opening opening : window) {
-      if (opening.header().height() < endHeight && pages.hasOpenProposals(opening)) {
+      if (opening.header().height() < endHeight
+          && pages.hasOpenProposals(opening)
+          && findStagedBlock(opening.header().height(), opening.header().computeHash()).isEmpty()) {
         hashesByHeight.put(opening.header().height(), opening.header().computeHash());
       }
     }
@@ -110,7 +127,19 @@ final class EngineImport {
                 .isPresent());
   }
 
+  /** Returns the block with {@code hash}, if an interrupted import has staged it. */
+  private Optional<Block> findStagedBlock(long height, Digest hash) {
+    return Optional.ofNullable(staging.getState(StateKeys.forImportedBlock(height)))
+        .flatMap(row -> verifyBlock(row, hash));
+  }
+
   private Optional<Block> stageBlock(RowRequest request, byte[] row, Digest hash) {
+    Optional<Block> block = verifyBlock(row, hash);
+    block.ifPresent(_ -> store.writeState(List.of(staging.createPut(request.key(), row))));
+    return block;
+  }
+
+  private Optional<Block> verifyBlock(byte[] row, Digest hash) {
     Optional<Block> block;
     try {
       block =
@@ -118,8 +147,22 @@ final class EngineImport {
     } catch (DecodingException e) {
       return Optional.empty();
     }
-    block.ifPresent(_ -> store.writeState(List.of(staging.createPut(request.key(), row))));
+    block.ifPresent(verified -> verifiedHeights.add(verified.header().height()));
     return block;
+  }
+
+  private void deleteUnverifiedBlocks() {
+    List<StateChange> deletions = new ArrayList<>();
+    staging.scanState(
+        StateKeys.forImportedBlock(0),
+        StateKeys.forImportedBlock(Long.MAX_VALUE),
+        (key, _) -> {
+          if (!verifiedHeights.contains(StateKeys.readHeight(key))) {
+            deletions.add(staging.createDelete(key));
+          }
+          return true;
+        });
+    store.writeState(deletions);
   }
 
   /** The tip's own leaf is not in its log yet, and needs only the frontier. */

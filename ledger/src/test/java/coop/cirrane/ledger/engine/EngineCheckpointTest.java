@@ -189,6 +189,40 @@ class EngineCheckpointTest {
   }
 
   @Test
+  void reusesTheBlocksOfAnInterruptedImportAndKeepsNoOthers() throws Exception {
+    buildChain();
+    DirectSource complete = new DirectSource(chain.store(), -1);
+    importCheckpoint(complete, new InMemoryLedgerStore());
+    InMemoryLedgerStore resumed = new InMemoryLedgerStore();
+    DirectSource interrupted = new DirectSource(chain.store(), complete.keys.size() - 1);
+    assertThrows(CheckpointException.class, () -> importCheckpoint(interrupted, resumed));
+    // This decides the first page, whose block the next checkpoint no longer needs.
+    chain.vote(0, "y", 3, 4);
+
+    DirectSource second = new DirectSource(chain.store(), -1);
+    importCheckpoint(second, resumed);
+    InMemoryLedgerStore fresh = new InMemoryLedgerStore();
+    DirectSource first = new DirectSource(chain.store(), -1);
+    importCheckpoint(first, fresh);
+
+    assertTrue(
+        second.keys.stream().filter(StateKeys::isImportedBlock).count()
+            < first.keys.stream().filter(StateKeys::isImportedBlock).count());
+    assertEquals(listImportedHeights(fresh), listImportedHeights(resumed));
+  }
+
+  private static List<Long> listImportedHeights(LedgerStore store) {
+    return EngineKeys.listKeys(
+            StateTable.openActive(store),
+            StateKeys.forImportedBlock(0),
+            StateKeys.forImportedBlock(Long.MAX_VALUE),
+            Integer.MAX_VALUE)
+        .stream()
+        .map(StateKeys::readHeight)
+        .toList();
+  }
+
+  @Test
   void answersNoMalformedRequest() {
     buildChain();
     Function<RowRequest, Optional<byte[]>> reader =

@@ -190,7 +190,8 @@ record CheckpointFetcher(
         height,
         offer.peerId,
         ledger.getFinalizedState().height());
-    PeerCheckpointSource source = new PeerCheckpointSource(client, offer.peerId, height, peerIds);
+    RowPeers rowPeers = new RowPeers(offer.peerId, peerIds, peers.shufflePeerIds());
+    PeerCheckpointSource source = new PeerCheckpointSource(client, rowPeers, height);
     long startTimeNs = System.nanoTime();
     try {
       if (offer.offer.head().header().epoch() < trusted.getEpochNumber()) {

@@ -2,6 +2,8 @@ package coop.cirrane.node.sync;
 
 import coop.cirrane.ledger.Ledger;
 import coop.cirrane.node.rpc.PeerOrder;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -17,5 +19,14 @@ record PeerChooser(Ledger ledger, String ownNodeId, List<String> bootstrapPeerId
             bootstrapPeerIds.stream().filter(Predicate.not(excludedPeerIds::contains)),
             nodeIds.stream().filter(Predicate.not(excludedPeerIds::contains)).limit(nodeCount))
         .toList();
+  }
+
+  /** Returns the other nodes in a uniform order, so that many fetching nodes load no heavy one. */
+  List<String> shufflePeerIds() {
+    List<String> nodeIds =
+        new ArrayList<>(
+            PeerOrder.drawPeerIds(ledger.getFinalizedState().epoch().snapshot(), ownNodeId));
+    Collections.shuffle(nodeIds);
+    return nodeIds;
   }
 }

@@ -12,6 +12,8 @@ import coop.cirrane.ledger.checkpoint.CheckpointExport;
 import coop.cirrane.ledger.checkpoint.RowRequest;
 import coop.cirrane.node.objectstore.ArchiveWaits;
 import coop.cirrane.node.rpc.RequestQueue;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,9 +36,7 @@ final class SyncServer implements AutoCloseable {
 
   private static final int BYTES_PER_SECOND = 16 << 20;
 
-  /**
-   * Charges the time that a response takes, so that the thread works a quarter of the time at most.
-   */
+  /** Charges the CPU time of a response, so that the thread uses a quarter of a core at most. */
   private static final long WORK_NS_PER_BYTE = Math.ceilDiv(250_000_000, BYTES_PER_SECOND);
 
   /** A stored header lacks its body hash, so reading it costs as much as reading the body. */
@@ -84,9 +84,11 @@ final class SyncServer implements AutoCloseable {
   }
 
   private void serveRequest(String peerId, long requestId, SyncMessage.Request request) {
-    long startTimeNs = System.nanoTime();
+    // On a busy core, the elapsed time is mostly the wait for that core.
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long startTimeNs = threads.getCurrentThreadCpuTime();
     byte[] frame = new SyncMessage(requestId, createResponse(request)).encode();
-    long workCost = (System.nanoTime() - startTimeNs) / WORK_NS_PER_BYTE;
+    long workCost = (threads.getCurrentThreadCpuTime() - startTimeNs) / WORK_NS_PER_BYTE;
     rateLimiter.acquire(Math.clamp(workCost, frame.length, Integer.MAX_VALUE));
     send.accept(peerId, writer -> writer.writeFixed(frame));
   }

@@ -4,7 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import com.google.common.primitives.Ints;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.ledger.checkpoint.CheckpointException;
@@ -14,11 +17,19 @@ import coop.cirrane.node.transport.PeerTransport;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PeerCheckpointSourceTest {
@@ -47,9 +58,79 @@ class PeerCheckpointSourceTest {
             pending);
     List<RowRequest> acceptedRows = new ArrayList<>();
 
-    new PeerCheckpointSource(client, "a", 1, new HashSet<>(Set.of("a", "b")))
+    new PeerCheckpointSource(
+            client, new RowPeers("a", new HashSet<>(Set.of("a", "b")), List.of()), 1)
         .fetchRows(rows, isOrdered, (row, _) -> acceptedRows.add(row));
 
     assertEquals(rows, acceptedRows);
+  }
+
+  private enum PeerKind {
+    HONEST,
+    SILENT,
+    EMPTY,
+    LYING
+  }
+
+  /** A request outlasts the test, so the transfer ends only if no row waits for a silent peer. */
+  @ParameterizedTest
+  @CsvSource({"false, 1", "false, 2", "true, 1", "true, 2"})
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void spreadsLargeRowsOverManyPeersAndWaitsForNone(boolean isOrdered, long seed)
+      throws CheckpointException {
+    List<RowRequest> rows =
+        IntStream.range(0, 300)
+            .mapToObj(index -> new RowRequest(Ints.toByteArray(index), Digest.ZERO))
+            .toList();
+    Random random = new Random(seed);
+    Map<String, PeerKind> kindsByPeer = new LinkedHashMap<>(Map.of("offering", PeerKind.HONEST));
+    kindsByPeer.put("silent", PeerKind.SILENT);
+    for (int index = 0; index < 40; index++) {
+      kindsByPeer.put("peer" + index, PeerKind.values()[Math.max(0, random.nextInt(8) - 4)]);
+    }
+    Multiset<String> servedCounts = HashMultiset.create();
+    var pending = new PendingRequests<SyncMessage.Response>(Duration.ofHours(1));
+    SyncClient client =
+        new SyncClient(
+            (peerId, frame) -> {
+              SyncMessage message = (SyncMessage) frame;
+              List<RowRequest> requested = ((SyncMessage.RowsRequest) message.body()).rows();
+              PeerKind kind = kindsByPeer.get(peerId);
+              List<byte[]> values =
+                  kind == PeerKind.EMPTY
+                      ? Collections.nCopies(requested.size(), new byte[0])
+                      : requested.stream()
+                          .limit(2)
+                          .map(row -> createValue(row, kind == PeerKind.LYING))
+                          .toList();
+              servedCounts.add(peerId, kind == PeerKind.HONEST ? values.size() : 0);
+              if (kind != PeerKind.SILENT) {
+                pending.completeRequest(peerId, message.requestId(), new SyncMessage.Rows(values));
+              }
+            },
+            pending);
+    var peers =
+        new RowPeers(
+            "offering",
+            new LinkedHashSet<>(List.of("offering", "silent")),
+            List.copyOf(kindsByPeer.keySet()));
+    List<RowRequest> acceptedRows = new ArrayList<>();
+
+    new PeerCheckpointSource(client, peers, 1)
+        .fetchRows(
+            rows,
+            isOrdered,
+            (row, value) -> Arrays.equals(value, createValue(row, false)) && acceptedRows.add(row));
+
+    assertEquals(rows.size(), acceptedRows.size());
+    assertEquals(Set.copyOf(rows), Set.copyOf(acceptedRows));
+    assertTrue(!isOrdered || rows.equals(acceptedRows), "the rows must be offered in order");
+    assertTrue(servedCounts.elementSet().size() >= 8, servedCounts.toString());
+    assertTrue(servedCounts.count("offering") < rows.size() / 3, servedCounts.toString());
+    assertTrue(servedCounts.size() < rows.size() * 3 / 2, "rows were fetched repeatedly");
+  }
+
+  private static byte[] createValue(RowRequest row, boolean isFalse) {
+    return Arrays.copyOf(row.key(), SyncMessage.RESPONSE_BYTES / 2 + (isFalse ? 1 : 0));
   }
 }
