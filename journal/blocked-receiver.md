@@ -47,3 +47,9 @@ node's partitions. The time until a node without a recorded fault held the propo
 
 **Tests.** `ReadinessTest.aCommitWithoutItsOwnBallotLeavesANodeWithoutAQuorumUnready` and `blocked_receiver` failed without the fix. `HistoryCheckerTest.excusesALateOpeningOnlyByAFaultOfTheReceivingNode`
 has ten histories with a violation and two without.
+
+## The same time at any size
+
+The barriers' spacing of 15 ms per node protects a stalled chain, in which every node would run one. It made the detection take 11.5 s at 600 nodes. While the chain commits, a node that holds proposals and records no ballot for 2 s is one
+of few, so it now waits 2 s at any size. So does a node whose last barrier failed, which stayed unready for up to 9 s before. Nodes that vote only by hand and receive proposals run up to 4.5 times as many barriers at 600 nodes.
+`ReadinessTest.onlyAStallSpacesTheBarriersOfANodeWithProposalsByTheNodeCount` checks the intervals; the change has not run on 600 nodes.

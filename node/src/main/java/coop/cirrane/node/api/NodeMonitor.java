@@ -48,6 +48,7 @@ final class NodeMonitor extends LedgerMonitor {
   private volatile Progress progress = new Progress(0, 0, 0);
 
   private volatile boolean isReady;
+  private volatile boolean holdsProposals;
   private volatile long phaseRefreshTimeNs = System.nanoTime();
   private volatile boolean reachesQuorum = true;
   private volatile long quorumRefreshTimeNs = System.nanoTime();
@@ -107,6 +108,7 @@ final class NodeMonitor extends LedgerMonitor {
         replica -> {
           ReplicaStatus status = replica.getStatus();
           isReady = status.phase() == ReplicaStatus.Phase.READY;
+          holdsProposals = status.pendingProposalCount() > 0;
           return status;
         });
   }
@@ -118,16 +120,36 @@ final class NodeMonitor extends LedgerMonitor {
       phaseRefreshTimeNs = nowNs;
       fetchStatus();
     }
+    Progress latest = progress;
+    long stallNs =
+        TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis() - latest.commitTimeMs());
     long intervalNs =
-        Math.max(
-            reachesQuorum ? QUORUM_REFRESH_INTERVAL_NS : 0,
-            QUORUM_CHECK_INTERVAL_NS_PER_NODE * getEpoch().snapshot().nodeCount());
+        computeCheckIntervalNs(
+            getEpoch().snapshot().nodeCount(),
+            reachesQuorum,
+            holdsProposals,
+            latest.isRecent() && stallNs < QUORUM_REFRESH_INTERVAL_NS);
     boolean isStale = nowNs - quorumRefreshTimeNs >= intervalNs;
     if (isReady && isStale && isCheckingQuorum.compareAndSet(false, true)) {
       quorumRefreshTimeNs = nowNs;
       var _ = checkQuorum().whenComplete((_, _) -> isCheckingQuorum.set(false));
     }
     return isReady && reachesQuorum;
+  }
+
+  /**
+   * Returns the time between two barriers. While the chain commits, a node that holds proposals and
+   * records no ballot, or has failed a barrier, is one of few. Its wait then has a fixed bound.
+   */
+  static long computeCheckIntervalNs(
+      int nodeCount, boolean reachesQuorum, boolean holdsProposals, boolean isChainCommitting) {
+    long spacedNs =
+        Math.max(
+            reachesQuorum ? QUORUM_REFRESH_INTERVAL_NS : 0,
+            QUORUM_CHECK_INTERVAL_NS_PER_NODE * nodeCount);
+    return isChainCommitting && (holdsProposals || !reachesQuorum)
+        ? Math.min(spacedNs, QUORUM_REFRESH_INTERVAL_NS)
+        : spacedNs;
   }
 
   /**

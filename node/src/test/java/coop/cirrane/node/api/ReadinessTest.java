@@ -135,6 +135,15 @@ class ReadinessTest {
   }
 
   @Test
+  void onlyAStallSpacesTheBarriersOfANodeWithProposalsByTheNodeCount() {
+    long smallClusterNs = NodeMonitor.computeCheckIntervalNs(4, true, true, true);
+    assertEquals(smallClusterNs, NodeMonitor.computeCheckIntervalNs(1_000, true, true, true));
+    assertEquals(smallClusterNs, NodeMonitor.computeCheckIntervalNs(1_000, false, false, true));
+    assertTrue(NodeMonitor.computeCheckIntervalNs(1_000, true, true, false) > 4 * smallClusterNs);
+    assertTrue(NodeMonitor.computeCheckIntervalNs(1_000, true, false, true) > 4 * smallClusterNs);
+  }
+
+  @Test
   void rollingRestartLeavesTheOtherNodesReady() throws IOException {
     try (ApiCluster cluster = new ApiCluster(directory)) {
       commitProposal(cluster, ProposalType.DISPATCH_RULE, "key", "1");
