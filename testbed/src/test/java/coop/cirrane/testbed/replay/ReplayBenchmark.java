@@ -163,16 +163,19 @@ public final class ReplayBenchmark {
     statistics.reset();
     overloadEndMs = System.currentTimeMillis() + 1_000L * options.overloadSeconds;
     System.err.println("the measurement starts at " + Instant.now());
-    if (options.changesEpoch) {
-      NodeInfo lightest = network.getNode(network.getNodeCount() - 1);
-      cluster.addProposals(
-          List.of(
-              createProposal(
-                  network,
-                  0,
-                  ProposalType.WEIGHT_CHANGE,
-                  lightest.nodeId(),
-                  Integer.toString(lightest.weight() + 1))));
+    List<SignedProposal> weightChanges = new ArrayList<>();
+    for (int index = 0; index < options.weightChangeCount; index++) {
+      NodeInfo light = network.getNode(network.getNodeCount() - 1 - index);
+      weightChanges.add(
+          createProposal(
+              network,
+              index,
+              ProposalType.WEIGHT_CHANGE,
+              light.nodeId(),
+              Integer.toString(light.weight() + 1)));
+    }
+    if (!weightChanges.isEmpty()) {
+      cluster.addProposals(weightChanges);
     }
     waitForSeconds(options.durationSeconds);
     statistics.print(System.out);

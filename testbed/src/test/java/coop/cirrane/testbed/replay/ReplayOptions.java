@@ -57,8 +57,12 @@ final class ReplayOptions {
   @Option(names = "--overload-s", description = "Triple the rate at the start of the measurement.")
   int overloadSeconds = 0;
 
-  @Option(names = "--epoch-change", description = "Change a weight when the measurement starts.")
-  boolean changesEpoch;
+  @Option(
+      names = "--epoch-change",
+      arity = "0..1",
+      fallbackValue = "1",
+      description = "Change so many weights, by default one, when the measurement starts.")
+  int weightChangeCount;
 
   @Option(names = "--pause-s", description = "Pause the node, and measure from its resumption.")
   int pauseSeconds = 0;
