@@ -19,6 +19,7 @@ They are in reading order.
 | [body-segments](body-segments.md) | A leader sends a body in segments while it builds it. |
 | [window-clock](window-clock.md) | A leader gets a fixed work time, and nobody judges why it is slow. `leader-terms` lets commits renew that time. |
 | [leader-terms](leader-terms.md) | A leader keeps its term until it fails or a node objects. |
+| [marked-inputs](marked-inputs.md) | In a backlog, a leader owes each node its oldest inputs and its share, and no bound on every wait. |
 | [central-leader](central-leader.md) | A leader that is far from the voters hands over while the cluster is idle. |
 | [leader-handoff](leader-handoff.md) | A leader hands over with its last block, and the successor streams its first one meanwhile. |
 | [stalled-leaders](stalled-leaders.md) | A leader owes a heartbeat when a view is late, so a stall shows before the timeout. |

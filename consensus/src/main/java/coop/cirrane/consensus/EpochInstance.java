@@ -100,7 +100,8 @@ final class EpochInstance {
     certificates = new CertificateStore(finalized.view());
     tree = new BlockTree(context.replica.ledger(), certificates, this::logInvalidBlock);
     pacemaker =
-        new Pacemaker(context, certificates, tree, shared.viewTimeout, shared.windowHistory);
+        new Pacemaker(
+            context, certificates, tree, shared.viewTimeout, shared.windowHistory, shared.backlog);
     certificateReceiver = new CertificateReceiver(context, shared, certificates, pacemaker);
     availability =
         new Availability(
@@ -174,8 +175,8 @@ final class EpochInstance {
 
   private Stream<RangeRecord> streamOverdueRecords(long sentBeforeMs) {
     return Stream.concat(
-        caster.streamOverdueRecords(sentBeforeMs),
-        shared.offenses.streamOverdueRecords(sentBeforeMs));
+        shared.offenses.streamOverdueRecords(sentBeforeMs),
+        caster.streamOverdueRecords(sentBeforeMs));
   }
 
   /** Loads what this node stored in this epoch before it started. It verified all of it then. */

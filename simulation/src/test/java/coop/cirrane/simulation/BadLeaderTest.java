@@ -14,16 +14,19 @@ import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.simulation.byzantine.AdaptiveLeader;
 import coop.cirrane.simulation.byzantine.Adversary;
+import coop.cirrane.simulation.byzantine.BehaviorKind;
 import coop.cirrane.simulation.byzantine.StallingLeader;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.ClusterOptions;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import coop.cirrane.simulation.cluster.SimulatedNode;
+import coop.cirrane.simulation.cluster.VotePattern;
 import coop.cirrane.simulation.scenario.Configs;
 import java.time.Duration;
 import java.util.List;
@@ -235,6 +238,60 @@ class BadLeaderTest extends ClusterTest {
     }
     assertTrue(getCommittedHeight() > Views.WINDOW_LENGTH);
     assertEquals(nullifiedCount, cluster.getLeader().getStatus().nullifiedWindowCount());
+  }
+
+  static void fragmentBallots() {
+    new BadLeaderTest().runFragmentingLeader();
+  }
+
+  @Test
+  void aLeaderRecordsItsOwnFragmentsOnlyAtItsRate() {
+    runFragmentingLeader();
+  }
+
+  private void runFragmentingLeader() {
+    start(
+        createOptions(1, 7)
+            .setBehavior(0, BehaviorKind.FRAGMENTS_BALLOTS.createBehavior())
+            .setVotePattern(VotePattern.EXTERNAL));
+    rotateUntilLeaders(index -> index != 0, index -> index == 0);
+    IntStream.range(0, 1_000).forEach(_ -> submitProposal());
+    advanceSeconds(1);
+    long height = getCommittedHeight();
+    cluster.getLeader().execute(Replica::yieldLeadership);
+    advanceSeconds(2);
+
+    int recordCount = listInputs(RangeRecord.class, height).size();
+    assertTrue(recordCount > 0 && recordCount < 500, recordCount + " records");
+  }
+
+  static void sendBlockToSuccessorOnly() {
+    new BadLeaderTest().runLeaderThatReachesOnlyItsSuccessor();
+  }
+
+  @Test
+  void aSuccessorExtendsNoBlockThatOnlyItHolds() {
+    runLeaderThatReachesOnlyItsSuccessor();
+  }
+
+  private void runLeaderThatReachesOnlyItsSuccessor() {
+    start(createOptions(1, 7).setBehavior(0, SCRIPTED));
+    rotateUntilLeaders(index -> index == 0, index -> index != 0);
+    long nextWindow = getWindow() + 1;
+    int successorIndex = cluster.getSchedule().getLeader(nextWindow);
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, receiver, message) ->
+                receiver.getIndex() == successorIndex
+                    || !(message instanceof Message.BlockProposal proposal)
+                    || proposal.block().block().header().leaderIndex() != 0);
+    var _ = cluster.getInvariants().startDelayChecks();
+    for (int count = 0; count < 40; count++) {
+      submitProposal();
+      cluster.advanceTime(Duration.ofMillis(250));
+    }
+    assertTrue(hasBlockInWindow(nextWindow));
   }
 
   @Test

@@ -11,6 +11,7 @@ import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.range.RangeRecord;
+import coop.cirrane.simulation.cluster.Messages;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import coop.cirrane.simulation.scenario.Configs;
 import java.time.Duration;
@@ -55,14 +56,15 @@ class BallotRouteTest extends ClusterTest {
         .getNetwork()
         .setFilter(
             (sender, receiver, message) -> {
-              if (!(message instanceof Message.Records sent)) {
+              if (Messages.listRecords(message).isEmpty()) {
                 return true;
               }
+              boolean isForRelay = message instanceof Message.Records sent && sent.isForRelay();
               wasResent[0] |=
-                  !sent.isForRelay()
+                  !isForRelay
                       && client.findOutcome(client.getProposals().getLast()).isEmpty()
                       && !relays.contains(sender);
-              return !sent.isForRelay() || !silentRelays.contains(receiver);
+              return !isForRelay || !silentRelays.contains(receiver);
             });
     SignedProposal proposal = submitProposal();
     assertEquals(Outcome.PASSED, client.waitForOutcome(proposal, Duration.ofMillis(1_200)));

@@ -146,9 +146,8 @@ class LeaderTermTest extends ClusterTest {
           @Override
           public void receive(NodeProcess process, String peerId, Message message) {
             boolean isOmitted =
-                message instanceof Message.InputSubmission submission
-                    && submission.inputs().proposals().stream()
-                        .anyMatch(signed -> signed.proposal().key().equals("omitted"));
+                Messages.listProposals(message).stream()
+                    .anyMatch(signed -> signed.proposal().key().equals("omitted"));
             if (!isOmitted && !(message instanceof Message.Objection)) {
               process.deliver(peerId, message);
             }
@@ -188,7 +187,9 @@ class LeaderTermTest extends ClusterTest {
           @Override
           public void receive(NodeProcess process, String peerId, Message message) {
             boolean isInput =
-                message instanceof Message.InputSubmission || message instanceof Message.Records;
+                message instanceof Message.InputSubmission
+                    || message instanceof Message.InputEscalation
+                    || message instanceof Message.Records;
             if (isActive[0] && isInput) {
               process.schedule(delayMs, () -> process.deliver(peerId, message));
             } else if (!(message instanceof Message.Objection)) {
@@ -527,7 +528,7 @@ class LeaderTermTest extends ClusterTest {
         .setFilter(
             (sender, _, message) ->
                 !sender.equals(node)
-                    || !(message instanceof Message.InputSubmission)
+                    || Messages.listProposals(message).isEmpty()
                     || cluster.getWallTimeMs() >= healMs);
     cluster.getNetwork().setSendDelayMs(node, 350);
 
@@ -666,7 +667,7 @@ class LeaderTermTest extends ClusterTest {
             (sender, receiver, message) ->
                 !(sender.equals(node)
                     && receiver.equals(leader)
-                    && message instanceof Message.InputSubmission));
+                    && !Messages.listProposals(message).isEmpty()));
     SignedProposal omitted =
         client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME);
     node.execute(replica -> replica.submitProposal(omitted));
@@ -742,7 +743,7 @@ class LeaderTermTest extends ClusterTest {
             (sender, receiver, message) ->
                 !(sender.equals(node)
                     && receiver.equals(successor)
-                    && message instanceof Message.InputSubmission
+                    && !Messages.listProposals(message).isEmpty()
                     && isDropped.getAsBoolean()));
     if (isLate) {
       leader.pause();

@@ -269,7 +269,7 @@ public class PlantedFaultTest {
               callStatic(code.aload(0).aload(3).lload(4), "findUnnotarizedChild").astore(3);
               callStatic(code.aload(0).aload(3).lload(1), "getBlockView").lstore(1);
             }));
-    assertCaught("LOST_WINDOW", BehaviorKind.ADAPTIVE_LEADER);
+    assertScenarioViolates("LOST_WINDOW", BadLeaderTest.class, "sendBlockToSuccessorOnly");
   }
 
   /** Returns {@code parentHash} unless it has an executed child from the previous window on. */
@@ -300,7 +300,7 @@ public class PlantedFaultTest {
   void recordingBallotsWithoutATokenIsCaught() {
     patch(
         "ledger.tally.SignerBudgets", "getWaitMs", replaceBody(code -> code.lconst_0().lreturn()));
-    assertCaught("BALLOT_RATE", BehaviorKind.FRAGMENTS_BALLOTS);
+    assertScenarioViolates("BALLOT_RATE", BadLeaderTest.class, "fragmentBallots");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.host.ReplicaConfig;
 import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.codec.Digest;
@@ -13,6 +14,7 @@ import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.Rejection;
+import coop.cirrane.simulation.cluster.Messages;
 import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import coop.cirrane.simulation.scenario.Configs;
@@ -289,6 +291,45 @@ class SubmissionQueueTest extends ClusterTest {
             .toList();
     assertEquals(6_001, values.size());
     assertTrue(values.indexOf("2") < 3_000, "position " + values.indexOf("2"));
+  }
+
+  /** Later proposals keep opening, so only their order shows that the leader lacks the first. */
+  @Test
+  void aBacklogResendsTheProposalsThatLaterOnesHaveOvertaken() {
+    startWithSlowCommits();
+    SimulatedNode node = getFollowers().getFirst();
+    List<SignedProposal> lost = createProposals(0, 50, "2");
+    cluster.getNetwork().setFilter((_, _, message) -> Messages.listProposals(message).isEmpty());
+    node.execute(replica -> lost.forEach(replica::submitProposal));
+    cluster.advanceTime(Duration.ofMillis(20));
+    cluster.getNetwork().heal();
+    List<SignedProposal> backlog = createProposals(0, 10_000, "1");
+    node.execute(replica -> backlog.forEach(replica::submitProposal));
+    advanceSeconds(2);
+
+    assertTrue(node.getStatus().pendingProposalCount() > 1_000, "the backlog must last");
+    assertTrue(lost.stream().allMatch(signed -> cluster.getInvariants().isOpened(signed.id())));
+  }
+
+  @Test
+  void aMarkedProposalPassesItsMembersBacklogAtTheLeader() {
+    startWithSlowCommits();
+    String senderId = getFollowers().getFirst().getId();
+    List<SignedProposal> backlog = createProposals(0, 2_000, "1");
+    SignedProposal marked = backlog.getLast();
+    long height = getCommittedHeight();
+    cluster
+        .getLeader()
+        .execute(
+            replica -> {
+              replica.onMessage(
+                  senderId, new Message.InputSubmission(0, Inputs.ofProposals(backlog)));
+              replica.onMessage(
+                  senderId, new Message.InputEscalation(0, Inputs.ofProposals(List.of(marked))));
+            });
+    cluster.runUntil("a block", TIMEOUT, () -> getCommittedHeight() > height);
+
+    assertEquals(marked, listInputs(SignedProposal.class, height).getFirst());
   }
 
   @Test

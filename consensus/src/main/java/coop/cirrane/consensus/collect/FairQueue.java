@@ -30,12 +30,17 @@ public final class FairQueue<K, T> {
     return itemsByFlow.computeIfAbsent(flow, _ -> createItems.get()).add(item);
   }
 
-  /** Removes {@code item} if it is waiting. */
-  public void remove(K flow, T item) {
+  /** Removes {@code item}, and returns whether it was waiting. */
+  @CanIgnoreReturnValue
+  public boolean remove(K flow, T item) {
     SequencedCollection<T> waiting = itemsByFlow.get(flow);
-    if (waiting != null && waiting.remove(item) && waiting.isEmpty()) {
+    if (waiting == null || !waiting.remove(item)) {
+      return false;
+    }
+    if (waiting.isEmpty()) {
       itemsByFlow.remove(flow);
     }
+    return true;
   }
 
   public boolean isEmpty() {

@@ -51,6 +51,12 @@ final class MemberQueue {
     long sentMs;
     int resendCount;
 
+    /** The last selection of the proposals in flight that held it. */
+    long selectionNumber = Long.MIN_VALUE;
+
+    /** Since when every selection has held it, so that each leader was sent it. */
+    long inFlightMs;
+
     private Pending(SignedProposal proposal, MemberQueue queue, long acceptedMs, long lifetimeMs) {
       this.lifetimeMs = lifetimeMs;
       this.proposal = proposal;
@@ -84,6 +90,8 @@ final class MemberQueue {
 
   /** When a block last opened a proposal, or the queue stopped being empty. */
   private long progressMs;
+
+  private long openedSentMs = Long.MIN_VALUE;
 
   /** The proposals that stalls have added to the limit. */
   private double stallAllowance;
@@ -148,9 +156,19 @@ final class MemberQueue {
     return size() > 0 && nowMs - getOldest().acceptedMs > RATE_INTERVAL_MS;
   }
 
-  /** Returns whether proposals wait only because the member has more than its part of a block. */
-  boolean isServedBacklog(long sinceMs) {
-    return size() > Tuning.MEMBER_PROPOSALS_PER_BLOCK && progressMs >= sinceMs;
+  /**
+   * Returns whether {@code pending} waits only because the member has more than its part of a
+   * block. One that a later one has overtaken was dropped.
+   */
+  boolean isInServedBacklog(Pending pending, long sinceMs) {
+    return size() > Tuning.MEMBER_PROPOSALS_PER_BLOCK
+        && progressMs >= sinceMs
+        && pending.sentMs >= openedSentMs;
+  }
+
+  /** Notes when the leader was sent a proposal that a final block opened. */
+  void noteOpenedSentMs(long sentMs) {
+    openedSentMs = Math.max(openedSentMs, sentMs);
   }
 
   private double computeStallAllowance(long nowMs) {

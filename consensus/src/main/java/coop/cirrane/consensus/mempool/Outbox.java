@@ -290,11 +290,20 @@ public final class Outbox {
         streamOverdue(withdrawalsByProposal.values(), sentBeforeMs)
             .filter(item -> tip.checkWithdrawal(item).isEmpty())
             .map(item -> Inputs.ofOtherInputs(List.of(item), List.of(), List.of())),
-        proposals
-            .streamOverdue(sentBeforeMs)
-            .filter(signed -> !tip.containsProposal(signed))
-            .map(signed -> Inputs.ofProposals(List.of(signed))),
+        selectUnopened(proposals.streamOverdue(sentBeforeMs)),
         streamOverdue(Stream.ofNullable(emptyBlockRequest).toList(), sentBeforeMs));
+  }
+
+  /** Like {@link #streamOverdueInputs}, for the proposals that no leader has been sent yet. */
+  public Stream<Inputs> streamUnsentProposals(long acceptedBeforeMs) {
+    return selectUnopened(proposals.streamUnsent(acceptedBeforeMs));
+  }
+
+  private Stream<Inputs> selectUnopened(Stream<SignedProposal> accepted) {
+    LedgerState tip = getRouter().getTipState();
+    return accepted
+        .filter(signed -> !tip.containsProposal(signed))
+        .map(signed -> Inputs.ofProposals(List.of(signed)));
   }
 
   private static <T> Stream<T> streamOverdue(Collection<Accepted<T>> items, long sentBeforeMs) {

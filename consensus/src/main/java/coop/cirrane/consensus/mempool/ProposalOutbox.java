@@ -12,6 +12,7 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.Rejection;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,6 +40,7 @@ final class ProposalOutbox {
   private final Map<Digest, Pending> byId = new HashMap<>();
   private final Map<QueueKey, MemberQueue> queuesByMember = new LinkedHashMap<>();
   private long byteCount;
+  private long selectionNumber;
   private boolean isSendScheduled;
   private long lastSendMs = ReplicaContext.NEVER_MS;
 
@@ -118,6 +120,7 @@ final class ProposalOutbox {
       Pending pending = byId.get(signed.id());
       if (pending != null) {
         pending.queue.countOpened(replica.getNowMs());
+        pending.queue.noteOpenedSentMs(pending.inFlightMs);
         remove(pending);
       }
     }
@@ -169,13 +172,12 @@ final class ProposalOutbox {
     queuesByMember.values().removeIf(queue -> queue.isIdle(nowMs));
     dropRefused();
     for (MemberQueue queue : queuesByMember.values()) {
-      if (!queue.isServedBacklog(nowMs - Tuning.SUBMISSION_RESEND_MS)) {
-        for (Pending pending : queue.getInFlight(nowMs)) {
-          if (pending.sentWindow >= 0
-              && nowMs - pending.sentMs >= Outbox.computeResendDelayMs(pending.resendCount)) {
-            pending.resendCount++;
-            pending.sentWindow = -1;
-          }
+      for (Pending pending : queue.getInFlight(nowMs)) {
+        if (pending.sentWindow >= 0
+            && nowMs - pending.sentMs >= Outbox.computeResendDelayMs(pending.resendCount)
+            && !queue.isInServedBacklog(pending, nowMs - Tuning.SUBMISSION_RESEND_MS)) {
+          pending.resendCount++;
+          pending.sentWindow = -1;
         }
       }
     }
@@ -204,8 +206,13 @@ final class ProposalOutbox {
     Supplier<LedgerState> tip = Suppliers.memoize(router.get()::getTipState);
     Map<Long, List<SignedProposal>> dueBySentWindow = new TreeMap<>();
     int nodeCount = replica.getFinalizedState().epoch().snapshot().nodeCount();
+    selectionNumber++;
     for (Pending pending :
         InFlightProposals.selectProposals(queuesByMember.values(), nodeCount, nowMs)) {
+      if (pending.selectionNumber < selectionNumber - 1) {
+        pending.inFlightMs = nowMs;
+      }
+      pending.selectionNumber = selectionNumber;
       if (targets.hasLeaderAfter(pending.sentWindow)
           && !tip.get().containsProposal(pending.proposal)) {
         dueBySentWindow
@@ -240,12 +247,27 @@ final class ProposalOutbox {
     return messages;
   }
 
-  /**
-   * Returns the accepted proposals from before {@code timeMs}, whether or not they are in flight.
-   */
+  /** Returns the proposals that have been in flight since before {@code timeMs}, oldest first. */
   Stream<SignedProposal> streamOverdue(long timeMs) {
-    return queuesByMember.values().stream()
-        .flatMap(queue -> queue.streamAll().takeWhile(pending -> pending.acceptedMs < timeMs))
+    return streamAccepted(timeMs)
+        .filter(pending -> isInFlight(pending) && pending.inFlightMs < timeMs)
+        .sorted(Comparator.comparingLong(pending -> pending.inFlightMs))
         .map(pending -> pending.proposal);
+  }
+
+  /** Returns the proposals from before {@code timeMs} that wait for their turn to be sent. */
+  Stream<SignedProposal> streamUnsent(long timeMs) {
+    return streamAccepted(timeMs)
+        .filter(pending -> !isInFlight(pending))
+        .map(pending -> pending.proposal);
+  }
+
+  private Stream<Pending> streamAccepted(long timeMs) {
+    return queuesByMember.values().stream()
+        .flatMap(queue -> queue.streamAll().takeWhile(pending -> pending.acceptedMs < timeMs));
+  }
+
+  private boolean isInFlight(Pending pending) {
+    return pending.selectionNumber == selectionNumber;
   }
 }

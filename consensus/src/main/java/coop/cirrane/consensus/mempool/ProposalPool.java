@@ -106,6 +106,9 @@ public final class ProposalPool {
 
   private long receivedByteCount;
 
+  /** By sender, the one queued proposal that it has marked, in the order of the marks. */
+  private final SequencedMap<Integer, Received> markedBySender = new LinkedHashMap<>();
+
   /** The verified proposals that have left the queues for the next block. */
   private final List<Received> staged = new ArrayList<>();
 
@@ -180,6 +183,13 @@ public final class ProposalPool {
     }
     if (hasProposals()) {
       onWork.run();
+    }
+  }
+
+  /** Moves a proposal of the sender ahead of all unmarked ones, in place of its earlier mark. */
+  public void markProposal(int senderIndex, SignedProposal signed) {
+    if (queuesByMember.containsKey(signed.proposal().memberId())) {
+      markedBySender.put(senderIndex, new Received(senderIndex, signed, context.getNowMs()));
     }
   }
 
@@ -336,13 +346,15 @@ public final class ProposalPool {
         .flatMap(FairQueue::streamOldest)
         .filter(this::isOverdue)
         .forEach(overdue::add);
-    while (!queuesByMember.isEmpty()
+    while (!(queuesByMember.isEmpty() && markedBySender.isEmpty())
         && staged.size() + selected.size() < allowance.maxCount()
         && stagedByteCount < MAX_SELECTED_BYTES) {
       int takenCount = staged.size() + selected.size();
       Received oldest = takenCount % 2 == 1 ? overdue.peek() : null;
       Received received;
-      if (oldest != null && isWithinShare(oldest.getMemberId(), takenCount, allowance)) {
+      if (!markedBySender.isEmpty() && (takenCount % 2 == 0 || queuesByMember.isEmpty())) {
+        received = removeMarked(servedQueues);
+      } else if (oldest != null && isWithinShare(oldest.getMemberId(), takenCount, allowance)) {
         String memberId = oldest.getMemberId();
         received =
             removeOldest(
@@ -375,6 +387,21 @@ public final class ProposalPool {
     return selected;
   }
 
+  /** Removes the oldest mark, and its proposal if that is still queued. No share limits it. */
+  private @Nullable Received removeMarked(Map<String, FairQueue<Integer, Received>> servedQueues) {
+    Received marked = markedBySender.pollFirstEntry().getValue();
+    String memberId = marked.getMemberId();
+    var queues = queuesByMember.containsKey(memberId) ? queuesByMember : servedQueues;
+    FairQueue<Integer, Received> queue = queues.get(memberId);
+    if (queue == null || !queue.remove(marked.senderIndex(), marked)) {
+      return null;
+    }
+    if (queue.isEmpty()) {
+      queues.remove(memberId);
+    }
+    return marked;
+  }
+
   private boolean isWithinShare(
       String memberId, int takenCount, OpeningWindow.Allowance allowance) {
     int share = stagedSharesByMember.getOrDefault(memberId, 0);
@@ -403,12 +430,13 @@ public final class ProposalPool {
   }
 
   /** A large proposal takes the share of several small ones. */
-  static int computeShareCost(SignedProposal signed) {
+  public static int computeShareCost(SignedProposal signed) {
     return 1 + signed.proposal().byteCount() / Tuning.VALUE_BYTES_PER_SHARE;
   }
 
   void clear() {
     queuesByMember.clear();
+    markedBySender.clear();
     clearStaged();
     Arrays.fill(receivedByteCounts, 0);
     lateBySender.clear();

@@ -68,7 +68,7 @@ public final class Escalator {
     }
     long sentBeforeMs = nowMs - context.replica.config().viewTimeoutMs();
     pipeline
-        .streamOverdueInputs(sentBeforeMs)
+        .streamWaitingInputs(sentBeforeMs)
         .filter(this::needsBlock)
         .findFirst()
         .ifPresent(this::sendToAllNodes);

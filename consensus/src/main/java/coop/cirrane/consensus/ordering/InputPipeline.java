@@ -129,6 +129,7 @@ public final class InputPipeline {
     }
     if (input.records().isEmpty()) {
       mempool.addInputs(senderIndex, input);
+      input.proposals().forEach(signed -> mempool.proposals.markProposal(senderIndex, signed));
       return true;
     }
     RangeRecord record = input.records().getFirst();
@@ -173,6 +174,13 @@ public final class InputPipeline {
         .filter(assessment -> assessment.refusal().isEmpty());
   }
 
+  /** Returns whether leaders give this node's record the first class of service. */
+  boolean isPrompt(RangeRecord record) {
+    return assess(context.selfIndex, record, tree.getTipState())
+        .filter(assessment -> assessment.bucket() == TokenBucket.PROMPT)
+        .isPresent();
+  }
+
   boolean verifyEscalation(Inputs input) {
     SignatureScheme scheme = context.replica.scheme();
     Digest ledgerId = context.epoch.genesis().ledgerId();
@@ -201,6 +209,12 @@ public final class InputPipeline {
                             .isPresent()));
     return Stream.concat(
         overdueRecords.map(Inputs::ofRecord), outbox.streamOverdueInputs(sentBeforeMs));
+  }
+
+  /** Adds the proposals that wait behind overdue ones, which no block may be able to hold. */
+  Stream<Inputs> streamWaitingInputs(long acceptedBeforeMs) {
+    return Stream.concat(
+        streamOverdueInputs(acceptedBeforeMs), outbox.streamUnsentProposals(acceptedBeforeMs));
   }
 
   /**

@@ -1,10 +1,10 @@
 package coop.cirrane.consensus.ordering;
 
-import com.google.common.collect.EvictingQueue;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.pacing.Availability;
+import coop.cirrane.consensus.pacing.BlockShares;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
@@ -13,17 +13,15 @@ import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.vote.Views;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.LongSummaryStatistics;
-import java.util.Map;
+import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
- * Ends the term of a leader that commits blocks and omits an input of this node. Nobody checks an
- * objection, since it only holds the leader to {@link Tuning#TERM_WORK_MS}. See
- * journal/leader-terms.md.
+ * Ends the term of a leader that commits blocks and omits an input of this node. An input's age
+ * counts unless the load {@linkplain #isExplainedByLoad explains} it, and no load explains the wait
+ * of a {@linkplain InputMarks marked} input. See journal/marked-inputs.md.
  */
 public final class Objector {
   private static final int BUSY_PERCENT = 50;
@@ -31,8 +29,11 @@ public final class Objector {
   /** How long a term may keep inputs waiting just below the threshold, or in a backlog above it. */
   private static final long MAX_SLOW_TIME_MS = 10_000;
 
-  /** Just under the proposals per second that an honest leader gives a member with a backlog. */
-  private static final int SERVED_PROPOSAL_RATE = 500;
+  /** Above the usual wait for a block, and early enough to spare an honest leader the objection. */
+  private static final long MARK_DELAY_MS = Tuning.OBJECTION_DELAY_MS / 2;
+
+  /** An input that has waited at least {@code waitMs} without an explanation. */
+  private record Omission(Inputs input, long waitMs) {}
 
   private final EpochContext context;
   private final CertificateStore certificates;
@@ -45,7 +46,8 @@ public final class Objector {
   /** Decisions wait for these nodes, and fewer of them cause fewer false objections. */
   private final boolean isHeavyNode;
 
-  private final Queue<Block> recentBlocks = EvictingQueue.create(8);
+  private final BlockShares shares;
+  private final InputMarks marks;
 
   /** The first window of the term that the following fields describe. */
   private long termWindow = -1;
@@ -81,6 +83,8 @@ public final class Objector {
     this.availability = availability;
     this.pipeline = pipeline;
     this.escalatedInput = escalatedInput;
+    shares = new BlockShares(context);
+    marks = new InputMarks(context, this::needsBlock);
     isHeavyNode = context.schedule.streamHeavyNodes().anyMatch(index -> index == context.selfIndex);
   }
 
@@ -102,6 +106,7 @@ public final class Objector {
     if (termWindow != pacemaker.getTermWindow()) {
       termWindow = pacemaker.getTermWindow();
       objectors.clear();
+      marks.clear();
       sentMs = ReplicaContext.NEVER_MS;
       slowTimeMs = 0;
       isLeaderInformed = false;
@@ -114,7 +119,7 @@ public final class Objector {
   }
 
   public void onCommitted(Block block) {
-    recentBlocks.add(block.withoutDecodedBody());
+    shares.onCommitted(block);
     committedMs = context.getNowMs();
   }
 
@@ -152,7 +157,7 @@ public final class Objector {
         || isContestedByHonestNode()) {
       return;
     }
-    Optional<Inputs> omitted = findOmittedInput();
+    Optional<Omission> omitted = findOmittedInput();
     if (omitted.isEmpty()) {
       return;
     }
@@ -162,7 +167,7 @@ public final class Objector {
           "this node objects to the term of "
               + context.getNodeId(context.schedule.getLeader(termWindow))
               + ", which omits "
-              + describeInput(omitted.get()));
+              + describeOmission(omitted.get()));
     }
     if (isFirst && context.getNodeCount() > context.replica.config().directSendLimit()) {
       informLeader();
@@ -172,11 +177,22 @@ public final class Objector {
     sentMs = nowMs;
   }
 
-  private static String describeInput(Inputs input) {
+  private String describeOmission(Omission omission) {
+    Inputs input = omission.input();
+    String kind = input.records().isEmpty() ? "an input" : "a record";
     if (!input.proposals().isEmpty()) {
-      return "a proposal";
+      kind = "a proposal";
+    } else if (!input.records().isEmpty() && !pipeline.isPrompt(input.records().getFirst())) {
+      kind = "a record on old or decided proposals";
     }
-    return input.records().isEmpty() ? "an input" : "a record";
+    return "%s (min_wait_ms %s, marked %s, backlog %s, usual_rate %s, node_weight %s)"
+        .formatted(
+            kind,
+            omission.waitMs(),
+            marks.isMarkedBefore(input, Long.MAX_VALUE),
+            availability.hasBacklog(),
+            availability.hasUsualRate(),
+            context.getWeight(context.selfIndex));
   }
 
   private boolean isContestedByHonestNode() {
@@ -194,7 +210,7 @@ public final class Objector {
   }
 
   /** Judges by blocks that this node has executed, so a node that lags does not object. */
-  private Optional<Inputs> findOmittedInput() {
+  private Optional<Omission> findOmittedInput() {
     long nowMs = context.getNowMs();
     long tipView = tree.getTipState().view();
     if (tipView < sampleView || nowMs < nextSearchMs) {
@@ -203,54 +219,84 @@ public final class Objector {
     long judgedMs = tipView >= certificates.getNotarizedView() ? nowMs : sampleMs;
     sampleView = certificates.getNotarizedView();
     sampleMs = nowMs;
+    long endMs = judgedMs - pacemaker.getRoundTripMs();
+    List<Inputs> overdue = pipeline.streamOverdueInputs(endMs - MARK_DELAY_MS).toList();
+    marks.updateMarks(overdue, context.schedule.getLeader(termWindow));
+    if (!overdue.isEmpty()) {
+      pauseSearch(availability.hasBacklog());
+    }
     // A slow node also reads certificates late, and in an overload a new leader would not help.
     boolean isSlow =
         context.delays.getLoadPercent() >= BUSY_PERCENT
             || availability.findDeclineReason().isPresent();
     long delayMs = Tuning.OBJECTION_DELAY_MS * (isSlow ? 2 : 1);
-    long endMs = judgedMs - pacemaker.getRoundTripMs();
     if (pacemaker.getTermWorkMs() < Tuning.OBJECTION_DELAY_MS || endMs - delayMs < resumedMs) {
       return Optional.empty();
     }
-    long longWaitStartMs = endMs - Tuning.BACKLOG_OBJECTION_DELAY_MS;
+    if (overdue.isEmpty()) {
+      var _ = addSlowTime(false);
+      return Optional.empty();
+    }
     // A change of leader adds to a backlog, so each successor would get an objection in turn.
     if (availability.hasBacklog()) {
-      Optional<Inputs> slow = findInputBefore(endMs - delayMs);
-      if (slow.isPresent()) {
+      if (pipeline.streamOverdueInputs(endMs - delayMs).findAny().isPresent()) {
         availability.renewBacklog();
       }
+      Optional<Omission> slow = streamOmittedInputs(endMs, delayMs, delayMs).findFirst();
       if (addSlowTime(slow.isPresent())) {
         return slow;
       }
+      long limitMs = Tuning.BACKLOG_OBJECTION_DELAY_MS;
       return slow.isPresent()
-              && pacemaker.getTermWorkMs() >= Tuning.BACKLOG_OBJECTION_DELAY_MS
-              && longWaitStartMs >= resumedMs
-          ? findInputBefore(longWaitStartMs)
+              && pacemaker.getTermWorkMs() >= limitMs
+              && endMs - limitMs >= resumedMs
+          ? streamOmittedInputs(endMs, limitMs, limitMs / 2).findFirst()
           : Optional.empty();
     }
-    Map<String, Boolean> isServedByMember = new HashMap<>();
-    Predicate<Inputs> isOmitted = input -> !isServed(input, isServedByMember) && needsBlock(input);
     // Refusals keep the wait near a second, and would hide a leader that throttles a member.
     boolean isRefusing = nowMs - refusedMs < delayMs;
-    Optional<Inputs> slow =
-        pipeline
-            .streamOverdueInputs(endMs - delayMs / 2)
-            .filter(input -> isHeavyNode || (isRefusing && !input.proposals().isEmpty()))
-            .filter(isOmitted)
-            .findFirst();
-    if (addSlowTime(slow.isPresent())
-        || (isRefusing && slow.filter(input -> !input.proposals().isEmpty()).isPresent())) {
-      return slow;
-    }
+    Predicate<Omission> isThrottled = each -> isRefusing && !each.input().proposals().isEmpty();
+    Optional<Omission> slow =
+        isHeavyNode || isRefusing
+            ? streamOmittedInputs(endMs, delayMs / 2, delayMs)
+                .filter(each -> isHeavyNode || isThrottled.test(each))
+                .findFirst()
+            : Optional.empty();
+    return addSlowTime(slow.isPresent()) || slow.filter(isThrottled).isPresent()
+        ? slow
+        : streamOmittedInputs(endMs, delayMs, delayMs).findFirst();
+  }
+
+  /**
+   * Returns the inputs that had waited {@code waitMs} at {@code endMs}. If the load explains that,
+   * they must also have been marked for {@code markWaitMs}.
+   */
+  private Stream<Omission> streamOmittedInputs(long endMs, long waitMs, long markWaitMs) {
     return pipeline
-        .streamOverdueInputs(endMs - delayMs)
-        .filter(isOmitted)
-        .findFirst()
-        .or(
-            () ->
-                isServedByMember.containsValue(true)
-                    ? findInputBefore(longWaitStartMs)
-                    : Optional.empty());
+        .streamOverdueInputs(endMs - waitMs)
+        .filter(
+            input -> marks.isMarkedBefore(input, endMs - markWaitMs) || !isExplainedByLoad(input))
+        .filter(this::needsBlock)
+        .map(input -> new Omission(input, waitMs));
+  }
+
+  /**
+   * Returns whether an honest leader can keep {@code input} waiting for any time. That needs a
+   * backlog, which drains at the usual rate and gives the input's owner its share.
+   */
+  private boolean isExplainedByLoad(Inputs input) {
+    boolean isDraining = availability.hasBacklog() && availability.hasUsualRate();
+    if (!input.proposals().isEmpty()) {
+      String memberId = input.proposals().getFirst().proposal().memberId();
+      return shares.isFlooding(memberId) || (isDraining && shares.hasMemberShare(memberId));
+    }
+    return isDraining
+        && shares.areRecordsSaturated()
+        && input.records().stream()
+            .anyMatch(
+                record ->
+                    shares.isSignedBySelf(record)
+                        && (shares.hasRecordShare() || !pipeline.isPrompt(record)));
   }
 
   /**
@@ -261,35 +307,6 @@ public final class Objector {
     searchMs = context.getNowMs();
     slowTimeMs = Math.max(0, slowTimeMs + (hasSlowInput ? elapsedMs : -elapsedMs / 3));
     return hasSlowInput && slowTimeMs >= MAX_SLOW_TIME_MS;
-  }
-
-  private Optional<Inputs> findInputBefore(long timeMs) {
-    return pipeline.streamOverdueInputs(timeMs).filter(this::needsBlock).findFirst();
-  }
-
-  /** Returns whether the input is a proposal that waits because its member floods the leader. */
-  private boolean isServed(Inputs input, Map<String, Boolean> isServedByMember) {
-    return input.proposals().stream()
-        .anyMatch(
-            signed ->
-                isServedByMember.computeIfAbsent(signed.proposal().memberId(), this::isServed));
-  }
-
-  private boolean isServed(String memberId) {
-    long proposalCount =
-        recentBlocks.stream()
-            .skip(1)
-            .flatMap(block -> block.listProposals().stream())
-            .filter(signed -> signed.proposal().memberId().equals(memberId))
-            .count();
-    LongSummaryStatistics timesMs =
-        recentBlocks.stream().mapToLong(block -> block.header().timestampMs()).summaryStatistics();
-    boolean isServed =
-        proposalCount > 0
-            && 1_000 * proposalCount
-                >= SERVED_PROPOSAL_RATE * (timesMs.getMax() - timesMs.getMin());
-    pauseSearch(isServed);
-    return isServed;
   }
 
   private boolean needsBlock(Inputs input) {

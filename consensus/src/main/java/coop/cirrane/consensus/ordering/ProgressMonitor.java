@@ -11,6 +11,7 @@ import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.consensus.sync.BlockFetcher;
 import coop.cirrane.consensus.sync.CertificateFetcher;
 import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.ledger.LedgerState;
 
 /** Does what a timer triggers: nullify votes, resends and requests for what is missing. */
 public final class ProgressMonitor {
@@ -67,12 +68,17 @@ public final class ProgressMonitor {
     }
   }
 
-  /** A commit of inputs gives the leader more time, unless it has left something undone. */
+  /**
+   * A commit of inputs or of queued work gives the leader more time, unless it has left the upgrade
+   * or an expiry undone. {@link Objector} answers for omitted inputs.
+   */
   public void onCommitted(BlockHeader header) {
-    if (!header.hasEmptyBody()
-        && !escalatedInput.isPresent()
+    LedgerState state = context.replica.getFinalizedState();
+    // A block does as much of this work as the rules allow, whoever leads.
+    boolean isExpiring = state.hasDueExpiry(header.timestampMs());
+    if ((!header.hasEmptyBody() || isExpiring || state.hasQueuedWork())
         && !consents.hasRequiredWeight()
-        && !hasOverdueExpiry()) {
+        && (isExpiring || !hasOverdueExpiry())) {
       pacemaker.renewTerm();
     }
   }

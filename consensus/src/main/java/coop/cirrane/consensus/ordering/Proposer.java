@@ -173,7 +173,9 @@ public final class Proposer {
             : null;
     if (previous == null) {
       pacer.startTerm(pacemaker.getPace().getUsualGapMs());
-      hasInheritedBacklog = availability.isOverloaded();
+      // After an outage, only this node's own blocks will show the backlog.
+      long gapMs = context.replica.host().getWallTimeMs() - tree.getTipState().timestampMs();
+      hasInheritedBacklog = availability.hasBacklog() || gapMs > Tuning.TERM_WORK_MS;
     }
     pacer.measureNotarizations();
     long view = previous == null ? currentView : previous.view() + 1;
@@ -311,8 +313,10 @@ public final class Proposer {
    * no backlog may be the cause of one.
    */
   private boolean isPaceComparable() {
-    return !availability.isOverloaded()
-        || (!hasInheritedBacklog && pacemaker.getTermWorkMs() < 2 * Tuning.TERM_WORK_MS);
+    boolean isTermNew = pacemaker.getTermWorkMs() < 2 * Tuning.TERM_WORK_MS;
+    return hasInheritedBacklog
+        ? !isTermNew && !availability.hasBacklog()
+        : isTermNew || !availability.isOverloaded();
   }
 
   /**

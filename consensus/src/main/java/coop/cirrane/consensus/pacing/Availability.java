@@ -49,6 +49,10 @@ public final class Availability {
     return backlog.isOverloaded();
   }
 
+  public boolean hasUsualRate() {
+    return backlog.hasUsualRate();
+  }
+
   /** Takes an overdue input of this node in a backlog, which shows that it has not drained. */
   public void renewBacklog() {
     backlog.renewBacklog();

@@ -30,7 +30,6 @@ public final class BacklogMonitor {
   private double recentByteRate;
 
   private double usualByteRate;
-  private long committedMs = ReplicaContext.NEVER_MS;
   private long backlogMs = ReplicaContext.NEVER_MS;
   private @Nullable BlockHeader parent;
 
@@ -41,24 +40,35 @@ public final class BacklogMonitor {
   public void onCommitted(Block block) {
     meanByteCount += (block.getBodyByteCount() - meanByteCount) / Tuning.AVERAGED_STEP_COUNT;
     fullBatchCount = block.header().batchSize() >= FULL_BATCH_SIZE ? fullBatchCount + 1 : 0;
-    recentByteRate = updateRate(recentByteRate, RECENT_RATE_MS, block);
-    usualByteRate = updateRate(usualByteRate, USUAL_RATE_MS, block);
-    committedMs = replica.getNowMs();
+    // Block times keep a replay from raising the rates.
+    long elapsedMs = parent == null ? 0 : block.header().timestampMs() - parent.timestampMs();
+    recentByteRate = updateRate(recentByteRate, RECENT_RATE_MS, elapsedMs, block);
+    usualByteRate = updateRate(usualByteRate, USUAL_RATE_MS, elapsedMs, block);
     long ageMs = replica.host().getWallTimeMs() - getWaitStartMs(block.header());
     parent = block.header();
-    if (ageMs >= replica.config().viewTimeoutMs() || fullBatchCount >= MIN_FULL_BATCH_COUNT) {
+    boolean isLate = ageMs >= replica.config().viewTimeoutMs();
+    // After an outage, the mean would need several blocks.
+    if (isLate && fullBatchCount > 0) {
+      backlogMs = replica.getNowMs();
+    } else if (isLate || fullBatchCount >= MIN_FULL_BATCH_COUNT) {
       renewBacklog();
     }
   }
 
-  private double updateRate(double rate, double averagedMs, Block block) {
-    return rate * StrictMath.exp((committedMs - replica.getNowMs()) / averagedMs)
-        + block.getBodyByteCount() / averagedMs;
+  private static double updateRate(double rate, double averagedMs, long elapsedMs, Block block) {
+    return rate * StrictMath.exp(-elapsedMs / averagedMs) + block.getBodyByteCount() / averagedMs;
   }
 
   /** Returns whether the load explains slow blocks, since the chain moves about as much as ever. */
   boolean isOverloaded() {
     return hasBacklog() && 3 * recentByteRate >= 2 * usualByteRate;
+  }
+
+  /**
+   * Unlike {@link #isOverloaded}, this leaves a margin for a change of leader and for cold code.
+   */
+  boolean hasUsualRate() {
+    return 2 * recentByteRate >= usualByteRate;
   }
 
   /** Has no effect unless the recent blocks are large. */

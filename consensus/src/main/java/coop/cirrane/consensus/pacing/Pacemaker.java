@@ -20,6 +20,12 @@ import java.util.Optional;
 public final class Pacemaker {
   public static final String HANDOVER_REASON = "its leader ended the window";
 
+  /** For this long, commits renew a term although a restarted node awaits the window's end. */
+  private static final long REJOIN_WAIT_MS = 3_500;
+
+  /** The same in a backlog, whose windows last longer. */
+  private static final long BACKLOG_REJOIN_WAIT_MS = 3 * REJOIN_WAIT_MS;
+
   /** A vote that is due. {@code reason} is one of a few constant texts. */
   public record DueNullify(long view, String reason) {}
 
@@ -52,6 +58,7 @@ public final class Pacemaker {
   private final BlockTree tree;
   private final ViewTimeout timeout;
   private final WindowHistory history;
+  private final BacklogMonitor backlog;
   private final LeaderPresence presence;
   private final TermClock clock;
   private final ProgressPace pace;
@@ -64,6 +71,7 @@ public final class Pacemaker {
   private long inputNotarizedMs = ReplicaContext.NEVER_MS;
   private long waitStartMs;
   private long windowToEnd = -1;
+  private long windowToEndMs;
   private long lastCountedWindow = -1;
 
   /** Whether every leader since a mandatory window has declined, including that window's. */
@@ -74,7 +82,9 @@ public final class Pacemaker {
       CertificateStore certificates,
       BlockTree tree,
       ViewTimeout timeout,
-      WindowHistory history) {
+      WindowHistory history,
+      BacklogMonitor backlog) {
+    this.backlog = backlog;
     this.history = history;
     this.context = context;
     this.certificates = certificates;
@@ -186,9 +196,15 @@ public final class Pacemaker {
 
   /** Takes a commit. A window that a restarted node waits for must end in time regardless. */
   public void renewTerm() {
-    if (windowToEnd < window.number) {
+    if (windowToEnd < window.number || getRemainingRejoinWaitMs() > 0) {
       clock.renew();
     }
+  }
+
+  private long getRemainingRejoinWaitMs() {
+    return windowToEndMs
+        + (backlog.hasBacklog() ? BACKLOG_REJOIN_WAIT_MS : REJOIN_WAIT_MS)
+        - context.getNowMs();
   }
 
   /** Takes an objection, after which no commit renews the term. */
@@ -219,9 +235,11 @@ public final class Pacemaker {
   /** Under load, the views of a window run out in time, which needs no change of leader. */
   private boolean isWindowEndNear() {
     long remainingCount = Views.getLastView(window.number) + 1 - view;
-    return hasRecentProgress()
+    return (getIdleMs() < getTimeoutMs() || backlog.hasBacklog())
         && clock.getWorkMs() + remainingCount * pace.getMeanGapMs()
-            < timeout.getLeaderLimitMs() - Tuning.HANDOFF_MS / 2;
+            < Math.max(0, getRemainingRejoinWaitMs())
+                + timeout.getLeaderLimitMs()
+                - Tuning.HANDOFF_MS / 2;
   }
 
   /**
@@ -326,7 +344,10 @@ public final class Pacemaker {
 
   /** Makes the end of {@code endedWindow} count as work. Requires a reason that the chain shows. */
   public void requestWindowEnd(long endedWindow) {
-    windowToEnd = Math.max(windowToEnd, endedWindow);
+    if (endedWindow > windowToEnd) {
+      windowToEnd = endedWindow;
+      windowToEndMs = context.getNowMs();
+    }
   }
 
   /** Follows the current view, and returns whether it entered a new window. */

@@ -194,8 +194,9 @@ public final class RecordPacker {
         sorted.stream()
             .anyMatch(
                 pooled ->
-                    pooled.bucket == TokenBucket.PROMPT
-                        && startMs - pooled.receivedMs >= OVERDUE_WAIT_MS);
+                    pool.isMarked(pooled)
+                        || (pooled.bucket == TokenBucket.PROMPT
+                            && startMs - pooled.receivedMs >= OVERDUE_WAIT_MS));
     budgetMs = isOverdue ? MAX_OVERDUE_MS_PER_BLOCK : budgetMs;
     long endMs = pool.computeStepEndMs(selectionMs, Math.min(MAX_MS_PER_STEP, budgetMs - spentMs));
     boolean hasTime = spentMs < budgetMs;

@@ -10,9 +10,12 @@ import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.ledger.engine.RecordAssessment;
 import coop.cirrane.ledger.engine.RecordRefusal;
 import coop.cirrane.ledger.engine.TokenBucket;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -48,6 +51,9 @@ public final class RecordPool {
   /** By bucket and signer, when the signer may have a token again. */
   private final long[][] retryTimesMs;
 
+  /** By sender, the record that it has escalated last, which is its marked one. */
+  private final @Nullable PooledRecord[] markedRecords;
+
   /** The next record usually has its message, and so its hash. */
   private @Nullable PooledRecord lastAdded;
 
@@ -55,6 +61,7 @@ public final class RecordPool {
     this.context = context;
     table = new RecordTable(context.getNodeCount());
     quota = new ColdReadQuota(context);
+    markedRecords = new PooledRecord[context.getNodeCount()];
     retryTimesMs = new long[TokenBucket.values().length][context.getNodeCount()];
     Stream.of(retryTimesMs).forEach(times -> Arrays.fill(times, ReplicaContext.NEVER_MS));
   }
@@ -65,10 +72,11 @@ public final class RecordPool {
     }
   }
 
-  /** The sender's window clock runs until a block holds the record, so it waits for nothing. */
+  /** The sender ends the term unless a block holds the record, so it waits for nothing. */
   public void addEscalatedRecord(int senderIndex, SubmittedRecord submitted) {
     PooledRecord pooled = addRecord(senderIndex, submitted);
     if (pooled != null) {
+      markedRecords[senderIndex] = pooled;
       pooled.isEscalated = true;
       pooled.endHoldAt(ReplicaContext.NEVER_MS);
     }
@@ -199,7 +207,7 @@ public final class RecordPool {
   List<PooledRecord> listEarlySingles(EngineState parent) {
     return listRecords(
         pooled ->
-            pooled.bucket != TokenBucket.BACKLOG
+            (pooled.bucket != TokenBucket.BACKLOG || isMarked(pooled))
                 && !canAggregate(pooled)
                 && isReady(pooled, parent));
   }
@@ -214,19 +222,41 @@ public final class RecordPool {
         .toList();
   }
 
-  /** Puts prompt records first, so that no backlog delays them, and late records last. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean isMarked(PooledRecord pooled) {
+    return markedRecords[pooled.senderIndex] == pooled;
+  }
+
+  /**
+   * Puts prompt records first, so that no backlog delays them, and late records last. Every second
+   * turn goes to the oldest marked record, whatever its class and weight.
+   */
   List<PooledRecord> sortByPriority(List<PooledRecord> records) {
     record Ranked(PooledRecord pooled, long priority) {}
     long nowMs = context.getNowMs();
-    return records.stream()
+    Iterator<PooledRecord> marked =
+        records.stream()
+            .filter(this::isMarked)
+            .sorted(Comparator.comparingLong(pooled -> pooled.receivedMs))
+            .iterator();
+    List<PooledRecord> sorted = new ArrayList<>(records.size());
+    records.stream()
+        .filter(pooled -> !isMarked(pooled))
         .map(pooled -> new Ranked(pooled, pooled.computePriority(context, nowMs)))
         .sorted(
             (first, second) ->
                 first.pooled.bucket == second.pooled.bucket
                     ? Long.compare(second.priority, first.priority)
                     : first.pooled.bucket.compareTo(second.pooled.bucket))
-        .map(Ranked::pooled)
-        .toList();
+        .forEachOrdered(
+            ranked -> {
+              if (marked.hasNext()) {
+                sorted.add(marked.next());
+              }
+              sorted.add(ranked.pooled);
+            });
+    marked.forEachRemaining(sorted::add);
+    return sorted;
   }
 
   boolean isReady(PooledRecord pooled, EngineState parent) {

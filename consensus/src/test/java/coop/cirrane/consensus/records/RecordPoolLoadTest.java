@@ -84,6 +84,30 @@ class RecordPoolLoadTest {
     assertEquals(Choice.YES, fixture.getRecordedChoice(number + 3, 199));
   }
 
+  /** The late records outnumber a block's reserve, and the prompt ones take all of its time. */
+  @Test
+  void aSlowLeaderTakesTheMarkedLateRecordsOfTheLightestNodesInItsNextBlock() {
+    PoolFixture fixture =
+        new PoolFixture(IntStream.range(0, 300).map(index -> index < 60 ? 1 : 1_000).toArray());
+    long decidedNumber = fixture.openProposal();
+    fixture.chain.vote(decidedNumber, "y", IntStream.range(100, 300).toArray());
+    long number = fixture.openProposals(4, 600_000);
+    fixture.getExtraTimeMs = () -> fixture.ed25519CheckCount / 5;
+    for (int nodeIndex = 60; nodeIndex < 300; nodeIndex++) {
+      for (int offset = 0; offset < 4; offset++) {
+        fixture.send(nodeIndex, fixture.signSingle(number + offset, "y", nodeIndex));
+      }
+    }
+    for (int nodeIndex = 0; nodeIndex < 60; nodeIndex++) {
+      fixture.pool.addEscalatedRecord(nodeIndex, fixture.signSingle(decidedNumber, "y", nodeIndex));
+    }
+
+    assertTrue(fixture.commitBlock().size() < 1_000, "the block must run out of time");
+    for (int nodeIndex = 0; nodeIndex < 60; nodeIndex++) {
+      assertEquals(Choice.YES, fixture.getRecordedChoice(decidedNumber, nodeIndex));
+    }
+  }
+
   /** A list of 128 verifications takes 12.8 ms. */
   @Test
   void aSlowLeaderSpreadsABacklogOverStepsAndBlocksAndStarvesNoLateRecord() {

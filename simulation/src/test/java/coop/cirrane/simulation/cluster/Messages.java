@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Message.Vote;
 import coop.cirrane.consensus.protocol.SubmittedRecord;
+import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Statement;
@@ -25,6 +26,15 @@ public final class Messages {
     return switch (message) {
       case Message.Records sent -> Lists.transform(sent.records(), SubmittedRecord::record);
       case Message.InputEscalation escalation -> escalation.input().records();
+      default -> List.of();
+    };
+  }
+
+  /** Returns the proposals that {@code message} submits or escalates. */
+  public static List<SignedProposal> listProposals(Message message) {
+    return switch (message) {
+      case Message.InputSubmission submission -> submission.inputs().proposals();
+      case Message.InputEscalation escalation -> escalation.input().proposals();
       default -> List.of();
     };
   }

@@ -17,7 +17,6 @@ import coop.cirrane.simulation.cluster.VotePattern;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -49,12 +48,11 @@ class OverloadRecoveryTest {
     assertEquals(0, leaderChangeCount, "changes of leader");
   }
 
-  /** Its slow blocks cause escalations, and no commit renews a term while one is outstanding. */
+  /** Its slow blocks cause escalations, which must not keep commits from renewing its term. */
   @Test
-  @Tag("known-issue")
-  void knownIssueALeaderThatTakesOverInAnOverloadLosesItsTerm() {
+  void aLeaderThatTakesOverInAnOverloadKeepsItsTerm() {
     runOverload(true);
-    assertEquals(2, leaderChangeCount, "once this is fixed, expect 1");
+    assertEquals(1, leaderChangeCount, "changes of leader");
   }
 
   private void runOverload(boolean leaderYields) {

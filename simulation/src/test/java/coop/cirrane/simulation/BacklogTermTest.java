@@ -1,0 +1,207 @@
+package coop.cirrane.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.consensus.protocol.Terms;
+import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.proposal.KeyChange;
+import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.vote.Views;
+import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.simulation.cluster.Messages;
+import coop.cirrane.simulation.cluster.SimulatedCluster;
+import coop.cirrane.simulation.cluster.SimulatedNode;
+import coop.cirrane.simulation.cluster.VotePattern;
+import coop.cirrane.simulation.scenario.Configs;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which waits end a term while blocks are large and late, and which do not. */
+class BacklogTermTest extends ClusterTest {
+  private static final int STEP_MS = 20;
+  private static final int LARGE_VALUE_LENGTH = 16_000;
+
+  private SimulatedNode leader;
+
+  /** Sees every commit 500 ms after the block's time, and so a backlog while blocks are large. */
+  private SimulatedNode node;
+
+  private SimulatedNode loadedNode;
+
+  private void startCluster(int nodeCount, int blockIntervalMs) {
+    start(createOptions(1, nodeCount).setConfig(Configs.createWithInterval(blockIntervalMs)));
+    rotateLeaderUntil(candidate -> !isNextLeader(candidate));
+    leader = cluster.getLeader();
+    node = getFollowers().getFirst();
+    loadedNode = getFollowers().getLast();
+  }
+
+  private void startBacklog() {
+    startCluster(4, 100);
+    node.setClockOffsetMs(500);
+    runFor(2_000, () -> submit(loadedNode, 0, LARGE_VALUE_LENGTH));
+  }
+
+  private SignedProposal submit(SimulatedNode receiver, int memberIndex, int valueLength) {
+    KeyChange change = new KeyChange(ProposalType.DISPATCH_RULE, "key", "1".repeat(valueLength));
+    SignedProposal proposal = client.createProposal(memberIndex, List.of(change), "", LIFETIME);
+    receiver.execute(replica -> replica.submitProposal(proposal));
+    return proposal;
+  }
+
+  /** Runs {@code step} until {@code isDone} holds or {@code maxMs} pass, and returns the time. */
+  private int runUntil(BooleanSupplier isDone, int maxMs, Runnable step) {
+    int elapsedMs = 0;
+    for (; elapsedMs < maxMs && !isDone.getAsBoolean(); elapsedMs += STEP_MS) {
+      step.run();
+      cluster.advanceTime(Duration.ofMillis(STEP_MS));
+    }
+    return elapsedMs;
+  }
+
+  private void runFor(int durationMs, Runnable step) {
+    assertEquals(durationMs, runUntil(this::hasTermEnded, durationMs, step), "the term ended");
+  }
+
+  private boolean hasTermEnded() {
+    return !cluster.getLeader().equals(leader);
+  }
+
+  /** The leader then gets only the marked inputs of {@link #node}. */
+  private void dropUnmarked(Class<? extends Message> messageType) {
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, receiver, message) ->
+                !(sender.equals(node)
+                    && receiver.equals(leader)
+                    && messageType.isInstance(message)));
+  }
+
+  @Test
+  void aLeaderThatTakesOnlyTheMarkedProposalsOfAMemberLosesItsTerm() {
+    startBacklog();
+    dropUnmarked(Message.InputSubmission.class);
+    int termMs =
+        runUntil(
+            this::hasTermEnded,
+            10_000,
+            () -> {
+              submit(loadedNode, 0, LARGE_VALUE_LENGTH);
+              submit(node, 1, 1);
+            });
+    assertTrue(termMs < 6_000, "the term lasted " + termMs + " ms");
+  }
+
+  @Test
+  void aLeaderThatTakesOnlyTheMarkedRecordsOfANodeLosesItsTerm() {
+    startBacklog();
+    dropUnmarked(Message.Records.class);
+    int termMs =
+        runUntil(this::hasTermEnded, 20_000, () -> submit(loadedNode, 0, LARGE_VALUE_LENGTH));
+    assertTrue(termMs < 13_000, "the term lasted " + termMs + " ms");
+  }
+
+  /** The member has its share through another node, so only the mark shows the omission. */
+  @Test
+  void aLeaderThatOmitsOneProposalOfAServedMemberLosesItsTerm() {
+    startBacklog();
+    SignedProposal omitted = submit(node, 0, 1);
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, receiver, message) ->
+                !receiver.equals(leader) || !Messages.listProposals(message).contains(omitted));
+    int delayMs =
+        runUntil(
+            () -> client.findOutcome(omitted).isPresent(),
+            10_000,
+            () -> submit(loadedNode, 0, LARGE_VALUE_LENGTH));
+    assertTrue(delayMs < 6_000, "the proposal took " + delayMs + " ms");
+  }
+
+  /** The waiting member has its share, and each of its marks is taken. */
+  @ParameterizedTest(name = "isRateUsual={0}")
+  @ValueSource(booleans = {false, true})
+  void oldProposalsEndATermOnlyFarBelowTheUsualRate(boolean isRateUsual) {
+    startBacklog();
+    Runnable submitUsualLoad =
+        () -> IntStream.range(0, 6).forEach(index -> submit(loadedNode, index, LARGE_VALUE_LENGTH));
+    if (!isRateUsual) {
+      runFor(30_000, submitUsualLoad);
+    }
+    dropUnmarked(Message.InputSubmission.class);
+    IntStream.range(0, 100).forEach(_ -> submit(node, 0, 1));
+    int[] stepCount = {0};
+    int termMs =
+        runUntil(
+            this::hasTermEnded,
+            14_000,
+            () -> {
+              if (stepCount[0]++ % 2 == 0) {
+                submit(loadedNode, 0, LARGE_VALUE_LENGTH);
+              }
+            });
+    assertEquals(isRateUsual, termMs == 14_000, "the term lasted " + termMs + " ms");
+  }
+
+  /** A window of these blocks lasts 3.2 s, about as long as one of 600 nodes. */
+  @Test
+  void restartsThroughoutSeveralWindowsEndNoTerm() {
+    startCluster(10, 100);
+    Runnable submitLoad = () -> submit(loadedNode, 0, 3_000);
+    runFor(2_000, submitLoad);
+    long nullifiedCount = countNullifiedWindows(leader);
+    List<SimulatedNode> restarted = getFollowers().subList(0, 8);
+    for (SimulatedNode follower : restarted) {
+      follower.crash();
+      follower.start();
+      runFor(1_500, submitLoad);
+    }
+    runUntil(() -> restarted.stream().allMatch(SimulatedNode::isReady), 4_000, submitLoad);
+
+    assertTrue(restarted.stream().allMatch(SimulatedNode::isReady));
+    assertEquals(nullifiedCount, countNullifiedWindows(leader));
+  }
+
+  /** The blocks that write the expiries hold no input. */
+  @Test
+  void aMassExpiryEndsNoTerm() {
+    start(
+        createOptions(1, 4)
+            .setConfig(Configs.createWithInterval(380))
+            .setVotePattern(VotePattern.EXTERNAL));
+    cluster.getInvariants().disable();
+    leader = cluster.getLeader();
+    long deadlineMs = cluster.getWallTimeMs() + 40_000;
+    for (int index = 0; index < 40_000; index++) {
+      KeyChange change = new KeyChange(ProposalType.DISPATCH_RULE, "key", "1");
+      SignedProposal proposal =
+          client.createProposal(
+              index % SimulatedCluster.MEMBER_COUNT,
+              List.of(change),
+              "",
+              Duration.ofMillis(deadlineMs - cluster.getWallTimeMs()));
+      cluster.getNode(index % 4).execute(replica -> replica.submitProposal(proposal));
+      cluster.advanceTime(Duration.ofNanos(800_000));
+    }
+    cluster.advanceTime(Duration.ofMillis(deadlineMs - cluster.getWallTimeMs()));
+    long window = Views.getWindow(cluster.getNewestStatus().view());
+    advanceSeconds(10);
+
+    LedgerState state = leader.getProcess().getLedger().getFinalizedState();
+    assertFalse(state.hasDueExpiry(Long.MAX_VALUE / 2));
+    assertTrue(state.timestampMs() > deadlineMs + Tuning.TERM_WORK_MS, "the expiries were quick");
+    Terms terms = cluster.getSchedule().getTerms();
+    assertTrue(terms.getTermWindow(Views.getWindow(cluster.getNewestStatus().view())) <= window);
+  }
+}
