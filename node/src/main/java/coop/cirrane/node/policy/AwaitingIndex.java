@@ -2,6 +2,7 @@ package coop.cirrane.node.policy;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
+import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.node.policy.AwaitingPage.State;
@@ -60,6 +61,8 @@ final class AwaitingIndex {
 
   /** The outcomes of the entries below this index are in {@link AwaitingPage#decidedPositions}. */
   private long knownLedgerSize;
+
+  private long lastEntryMs;
 
   /** An open position, as the operator sees it. */
   record Item(
@@ -197,14 +200,17 @@ final class AwaitingIndex {
     page.retainedLoad = load;
   }
 
-  void onLedgerSize(long ledgerSize) {
-    knownLedgerSize = Math.max(knownLedgerSize, ledgerSize);
+  /** The caller marks the entry's outcome before the next evaluation. */
+  void onEntry(Entry entry) {
+    knownLedgerSize = entry.index() + 1;
+    lastEntryMs = entry.timestampMs();
   }
 
   /** Returns the view by which the rules and the webhook judge the proposal at {@code position}. */
   LedgerView createView(
       LedgerViews.FinalView ledger, AwaitingPage page, int position, SignedProposal proposal) {
-    return new LedgerViews.DeferredView(ledger, page, position, proposal, knownLedgerSize);
+    return new LedgerViews.DeferredView(
+        ledger, page, position, proposal, Math.max(knownLedgerSize, page.ledgerSize), lastEntryMs);
   }
 
   /**

@@ -3,6 +3,7 @@ package coop.cirrane.node.policy;
 import com.google.common.collect.ImmutableList;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.PackedBatch;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.page.PageLayout;
@@ -64,6 +65,9 @@ final class AwaitingPage {
   final long openedMs;
   final long lastDeadlineMs;
 
+  /** The size of the ledger whose outcomes the page showed at its creation. */
+  final long ledgerSize;
+
   /** A decided position can still get a late ballot. */
   final BitSet decidedPositions;
 
@@ -101,7 +105,8 @@ final class AwaitingPage {
   boolean isRemoved;
 
   /** Requires the replica thread. */
-  AwaitingPage(PageView view) {
+  AwaitingPage(PageView view, LedgerState state) {
+    ledgerSize = state.ledgerSize();
     layout = view.layout();
     batch = view.batch();
     firstNumber = layout.firstNumber();

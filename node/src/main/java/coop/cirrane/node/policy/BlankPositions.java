@@ -22,16 +22,12 @@ final class BlankPositions {
   final AwaitingPage page;
   final BitSet positions;
 
-  /** The size of the ledger whose outcomes {@link #page} shows. */
-  final long ledgerSize;
-
   private @Nullable RuleSet rules;
   private @Nullable Verdict[] verdicts = new Verdict[0];
 
   BlankPositions(PageView view, BitSet positions, LedgerState state) {
-    page = new AwaitingPage(view);
+    page = new AwaitingPage(view, state);
     this.positions = positions;
-    ledgerSize = state.ledgerSize();
   }
 
   /**

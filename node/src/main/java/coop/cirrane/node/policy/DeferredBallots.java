@@ -128,7 +128,6 @@ final class DeferredBallots {
   }
 
   private void addLoadedPage(BlankPositions blanks) {
-    index.onLedgerSize(blanks.ledgerSize);
     if (blanks.positions.isEmpty()) {
       return;
     }
@@ -165,7 +164,7 @@ final class DeferredBallots {
   void onEntries(List<Entry> entries) {
     AwaitingPage page = null;
     for (Entry entry : entries) {
-      index.onLedgerSize(entry.index() + 1);
+      index.onEntry(entry);
       if (entry.content() instanceof Entry.Decision decision && decision.count().isPresent()) {
         long number = decision.count().get().proposalNumber();
         if (page == null || page.firstNumber != number - decision.position()) {

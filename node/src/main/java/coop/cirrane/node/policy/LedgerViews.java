@@ -63,7 +63,7 @@ final class LedgerViews {
     }
   }
 
-  /** The finalized state, for any thread. The replica thread updates it. */
+  /** The finalized state, for any thread. The replica thread updates its time. */
   static final class FinalView implements LedgerView {
     private final ReplicaAccess replica;
     private volatile List<String> offenders = List.of();
@@ -77,8 +77,9 @@ final class LedgerViews {
       timeMs = state.timestampMs();
     }
 
-    void updateOffenders(LedgerState state) {
-      offenders = new BlockView(state).listOffenders();
+    /** The policy thread calls it after it has seen the outcomes that remove an offender. */
+    void setOffenders(List<String> nodeIds) {
+      offenders = nodeIds;
     }
 
     @Override
@@ -122,15 +123,21 @@ final class LedgerViews {
     private final long openingEpoch;
     private final boolean isDecided;
     private final long knownLedgerSize;
+    private final long knownTimeMs;
     private final Set<Long> unresolvedIndexes = new HashSet<>();
 
-    /** The entries from {@code knownLedgerSize} on can hold an outcome that the page lacks. */
+    /**
+     * The replica can be far ahead, so the entries from {@code knownLedgerSize} on can hold an
+     * outcome that the page lacks. {@code knownTimeMs} precedes them.
+     */
     DeferredView(
         FinalView finalView,
         AwaitingPage page,
         int position,
         SignedProposal proposal,
-        long knownLedgerSize) {
+        long knownLedgerSize,
+        long knownTimeMs) {
+      this.knownTimeMs = knownTimeMs;
       this.finalView = finalView;
       this.proposal = proposal;
       openedMs = page.openedMs;
@@ -148,12 +155,13 @@ final class LedgerViews {
       try {
         LedgerArchive archive = finalView.replica.archive();
         // Other proposals than those on its key change a governed setting too.
-        OptionalLong outcomeIndex =
-            GovernedValues.isGoverned(type)
-                ? OptionalLong.empty()
-                : archive.findDecisionIndex(proposal.id());
-        if (outcomeIndex.isPresent()) {
-          return archive.findValueAtSize(type, key, current.get(), outcomeIndex.getAsLong());
+        if (!GovernedValues.isGoverned(type)) {
+          // The lookup ends at the latest head, which can precede the outcome.
+          OptionalLong outcomeIndex = archive.findDecisionIndex(proposal.id());
+          if (outcomeIndex.isPresent() || !isDecided) {
+            return archive.findValueAtSize(
+                type, key, current.get(), outcomeIndex.orElse(knownLedgerSize));
+          }
         }
       } catch (HistoryUnavailableException _) {
         // The value stays unresolved.
@@ -164,10 +172,7 @@ final class LedgerViews {
 
     private boolean mayBeSetSinceOutcome(KeyValue current) {
       return current.changedMs() >= openedMs
-          && (isDecided
-              || (current.ledgerIndex() >= knownLedgerSize
-                  && proposal.proposal().changes().stream()
-                      .anyMatch(change -> change.value().equals(current.value()))));
+          && (isDecided || current.ledgerIndex() >= knownLedgerSize);
     }
 
     @Override
@@ -192,7 +197,13 @@ final class LedgerViews {
     /** A proposal passes at or after this time, also one that has its outcome. */
     @Override
     public long getTimeMs() {
-      return isDecided ? openedMs : finalView.getTimeMs();
+      if (isDecided) {
+        return openedMs;
+      }
+      long timeMs = finalView.getTimeMs(); // It is updated after the state, so it is read first.
+      return finalView.replica.finalizedState().get().ledgerSize() > knownLedgerSize
+          ? Math.max(openedMs, knownTimeMs)
+          : timeMs;
     }
 
     @Override

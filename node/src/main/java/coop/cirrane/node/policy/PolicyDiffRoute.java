@@ -41,7 +41,7 @@ public record PolicyDiffRoute(String nodeId, PolicyEngine engine, ReplicaGateway
   /** Bounds the proposals in memory. */
   private static final int ENTRIES_PER_READ = 64;
 
-  private record OpenPage(AwaitingPage page, BitSet castPositions, long ledgerSize) {}
+  private record OpenPage(AwaitingPage page, BitSet castPositions, long timeMs) {}
 
   public void register(Router router) {
     router.addOperatorRoute("POST", PATH, this::diffPolicy);
@@ -65,7 +65,7 @@ public record PolicyDiffRoute(String nodeId, PolicyEngine engine, ReplicaGateway
               position ->
                   nodeIndex >= 0 && view.getRecordedChoice(nodeIndex, position) != Choice.BLANK)
           .forEach(cast::set);
-      pages.add(new OpenPage(new AwaitingPage(view), cast, state.ledgerSize()));
+      pages.add(new OpenPage(new AwaitingPage(view, state), cast, state.timestampMs()));
     }
     return pages;
   }
@@ -97,7 +97,8 @@ public record PolicyDiffRoute(String nodeId, PolicyEngine engine, ReplicaGateway
         comparison.addProposal(
             proposal,
             open.castPositions.get(position) ? Ballot.CAST : uncast,
-            new LedgerViews.DeferredView(engine.ledger, page, position, proposal, open.ledgerSize));
+            new LedgerViews.DeferredView(
+                engine.ledger, page, position, proposal, page.ledgerSize, open.timeMs));
       }
     }
   }

@@ -145,7 +145,8 @@ public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoClos
   public void onEpochStarted(Epoch epoch) {
     LedgerState finalized = replica.finalizedState().get();
     ledger.updateTime(finalized);
-    ledger.updateOffenders(finalized);
+    List<String> offenders = new LedgerViews.BlockView(finalized).listOffenders();
+    thread.execute(() -> ledger.setOffenders(offenders));
   }
 
   @Override
@@ -153,15 +154,17 @@ public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoClos
     LedgerState state = block.state();
     List<Entry> entries = block.entries();
     ledger.updateTime(state);
-    if (entries.stream().anyMatch(entry -> entry.content() instanceof Entry.Offense)) {
-      ledger.updateOffenders(state);
-    }
+    Optional<List<String>> offenders =
+        entries.stream().anyMatch(entry -> entry.content() instanceof Entry.Offense)
+            ? Optional.of(new LedgerViews.BlockView(state).listOffenders())
+            : Optional.empty();
     BlankPositions opened = speculativeBlanks.get(state.blockHash());
     speculativeBlanks.values().removeIf(blanks -> blanks.page.height <= state.height());
     if (opened != null || !entries.isEmpty()) {
       thread.execute(
           () -> {
             deferred.onEntries(entries);
+            offenders.ifPresent(ledger::setOffenders);
             if (opened != null) {
               deferred.addPage(opened);
             }

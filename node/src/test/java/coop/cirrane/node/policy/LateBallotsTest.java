@@ -369,6 +369,25 @@ class LateBallotsTest {
         Lists.transform(proposals, each -> fixture.findTarget(each, Choice.YES).recordedChoice()));
   }
 
+  /** Expected: the yes counts again. The node cannot tell it from that of a stolen key. */
+  @Test
+  void knownIssueAKeyChangeAfterALostDiskVoidsAManualVote() throws IOException {
+    fixture.reload("version: 2");
+    SignedProposal proposal = fixture.commitProposal();
+    fixture.chain.vote(fixture.getNumber(proposal), "y", 0);
+    fixture.restartWithNewDisk();
+    fixture.approveProposals(fixture.chain.createKeyChange(PolicyFixture.NODE_ID, "rotated"));
+    fixture.commitEmptyBlock();
+    fixture.chain.commitFences(0);
+    fixture.restart();
+    fixture.advanceTime(10_000);
+
+    assertEquals(Choice.BLANK, fixture.findTarget(proposal, Choice.YES).recordedChoice());
+    assertEquals(Choice.BLANK, fixture.getBallot(proposal));
+    assertEquals(
+        proposal.id().toHex(), fixture.listAwaiting().getFirst().path("proposal_id").asText());
+  }
+
   @Test
   void aPageThatIsDecidedDuringAReloadFollowsTheNewRules() throws IOException {
     List<SignedProposal> proposals = Stream.generate(fixture::commitProposal).limit(3).toList();

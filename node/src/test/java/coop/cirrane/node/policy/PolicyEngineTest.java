@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PolicyEngineTest {
   private static final String APPROVE_ALL = "version: 1\ndefault: yes";
@@ -458,6 +459,22 @@ class PolicyEngineTest {
     fixture.chain.vote(fixture.commitPage(List.of(proposal)), "y", 1, 2, 3);
     fixture.reload(REJECT_SECOND_VALUE);
     assertEquals(expected, fixture.getBallot(proposal));
+  }
+
+  /** The replica has passed the proposal and a later one on its key, and has reported neither. */
+  @ParameterizedTest
+  @ValueSource(strings = {"current_version > 0", "deadline_ms - now_ms < 3550000"})
+  void aReplicaThatIsAheadShowsTheRulesNoLaterState(String condition) throws IOException {
+    SignedProposal proposal = fixture.createProposal(0, "1");
+    fixture.chain.vote(fixture.commitPage(List.of(proposal)), "y", 1, 2, 3);
+    fixture.chain.advanceTime(100_000);
+    long laterNumber = fixture.chain.openProposals(fixture.createProposal(0, "2"));
+    fixture.chain.vote(laterNumber, "y", 1, 2, 3);
+    fixture.engine.ledger.updateTime(fixture.chain.getState());
+    fixture.askAboutPage(fixture.chain.openProposals(fixture.createProposal(0, "3")));
+    fixture.reload(
+        "version: 2\nrules: [{when: %s, vote: no}]\ndefault: abstain".formatted(condition));
+    assertEquals(Choice.ABSTAIN, fixture.getBallot(proposal));
   }
 
   @Test

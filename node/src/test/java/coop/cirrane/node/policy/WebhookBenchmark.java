@@ -58,7 +58,7 @@ class WebhookBenchmark {
             new BlankPositions(page, page.listOpenPositions(), state)
                 .applyRules(rules, state)
                 .size());
-    var awaiting = new AwaitingPage(page);
+    var awaiting = new AwaitingPage(page, state);
     awaiting.unconditionalPositions.set(0, PAGE_SIZE);
     var writer =
         new WebhookRequestWriter(
