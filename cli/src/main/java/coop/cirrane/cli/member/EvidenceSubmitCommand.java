@@ -111,7 +111,11 @@ final class EvidenceSubmitCommand implements Callable<Integer> {
       session.call((client, timeout) -> client.submitEvidence(evidence, timeout));
       long ledgerSize = session.call(CirraneClient::getHead).ledgerSize();
       for (ProvenEntry item : readEntries(session, fromIndex)) {
-        if (findCoveredNode(item, preview).filter(unrecordedIds::remove).isPresent()) {
+        if (findCoveredNode(item, preview)
+            .filter(unrecordedIds::contains)
+            .filter(nodeId -> isSameVoter(session, snapshot, item, nodeId))
+            .filter(unrecordedIds::remove)
+            .isPresent()) {
           entries.add(item);
         }
       }
@@ -123,6 +127,19 @@ final class EvidenceSubmitCommand implements Callable<Integer> {
           (client, timeout) ->
               client.listEntries(EntryQuery.forRange(ledgerSize, 1), POLL_WAIT, timeout));
     }
+  }
+
+  /** A node that is admitted after a ban can have the ID of another voter. */
+  private static boolean isSameVoter(
+      ClientSession session, Snapshot snapshot, ProvenEntry item, String nodeId) {
+    long epochNumber = requireNonNull(item.evidence()).epoch();
+    if (epochNumber == snapshot.epoch()) {
+      return true;
+    }
+    Snapshot named =
+        session.call((client, timeout) -> client.getEpoch(epochNumber, timeout)).snapshot();
+    return named.getVoterNumber(named.indexOf(nodeId))
+        == snapshot.getVoterNumber(snapshot.indexOf(nodeId));
   }
 
   /** Returns the node of an entry that is, or stands for, the one that the evidence yields. */
@@ -137,7 +154,8 @@ final class EvidenceSubmitCommand implements Callable<Integer> {
                     || findLastConflict(recorded).equals(findLastConflict(evidence))
                 : recorded.epoch() == evidence.epoch());
     return switch (item.entry().content()) {
-      case Entry.Offense offense when isCovered -> Optional.of(offense.nodeId());
+      case Entry.Offense offense when isCovered && !preview.isBlameless() ->
+          Optional.of(offense.nodeId());
       // A key can be retired after the preview, or only some of the signers can have retired
       // theirs.
       case Entry.Conflict conflict

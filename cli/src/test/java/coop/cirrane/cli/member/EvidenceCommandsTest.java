@@ -119,6 +119,23 @@ class EvidenceCommandsTest {
   }
 
   @Test
+  void aConflictIsNotAnsweredWithAnEarlierOffense() throws IOException {
+    passProposal(cluster.createProposal("key", "1"));
+    EpochRecord beforeFence = cluster.signRecord(getHeadAnchor(), 0, Choice.NO);
+    EpochRecord rival = cluster.signRecord(beforeFence.record().anchor(), 0, Choice.ABSTAIN);
+    assertEquals(
+        "offense", submitPair(0, "node-4", beforeFence, rival).at("/entries/0/kind").asText());
+    cluster.stopNode(4);
+    cluster.startNodes(4);
+    passProposal(cluster.createProposal("key", "2"));
+    EpochRecord afterFence = cluster.signRecord(getHeadAnchor(), 0, Choice.YES);
+
+    JsonNode printed = submitPair(0, "node-4", afterFence, beforeFence).get("entries");
+    assertEquals("conflict", printed.at("/0/kind").asText());
+    assertEquals(printed, runEvidence(0, "list", "--conflicts").get("entries"));
+  }
+
+  @Test
   void aPairThatProvesNothingIsRefusedWithItsCause() throws IOException {
     passProposal(cluster.createProposal("key", "1"));
     Anchor anchor = getHeadAnchor();
