@@ -52,7 +52,8 @@ final class CertificateReceiver {
   /** Verifies and adds the certificates that this node lacks. */
   void addCertificates(int senderIndex, List<Certificate> received) {
     for (Certificate certificate : received) {
-      if (needsVerification(senderIndex, certificate)) {
+      if (needsVerification(senderIndex, certificate)
+          || shared.recovery.needsCertificate(certificate)) {
         if (!certificate.verify(context.replica.scheme(), context.epoch)) {
           context.ignoreNode(senderIndex, "invalid certificate for " + certificate.statement());
           return;
@@ -80,7 +81,9 @@ final class CertificateReceiver {
    * {@link #verifyQueuedCertificates}, and so for the messages that have already arrived.
    */
   void queueCertificates(int senderIndex, List<Certificate> received) {
-    if (received.size() != 1 || !canQueue(received.getFirst().statement())) {
+    if (received.size() != 1
+        || !canQueue(received.getFirst().statement())
+        || shared.recovery.needsCertificate(received.getFirst())) {
       addCertificates(senderIndex, received);
     } else if (needsVerification(senderIndex, received.getFirst())) {
       queue.add(new Unverified(senderIndex, received.getFirst()));
@@ -151,6 +154,7 @@ final class CertificateReceiver {
   }
 
   void addVerifiedCertificate(Certificate certificate) {
+    shared.recovery.checkCertificate(certificate);
     Optional<Certificate> conflicting =
         CommitRule.findConflictingFinalization(certificate, certificates);
     if (conflicting.isPresent()) {
@@ -165,7 +169,6 @@ final class CertificateReceiver {
         context.schedule.getTerms().onFinalized(certificate.view());
       }
       shared.offenses.addCertificate(certificate);
-      shared.recovery.checkCertificate(certificate);
       if (certificate.kind() != VoteKind.NULLIFY) {
         context
             .replica

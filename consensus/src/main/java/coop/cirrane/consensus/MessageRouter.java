@@ -26,6 +26,11 @@ final class MessageRouter {
       return;
     }
     shared.offenses.onMessage(peerId, message);
+    dispatchMessage(instance, peerId, message);
+    shared.offenses.onMessageHandled(peerId, message);
+  }
+
+  private void dispatchMessage(EpochInstance instance, String peerId, Message message) {
     if (instance.context.isReplaying() && !isUsefulDuringReplay(instance, message)) {
 
       return;

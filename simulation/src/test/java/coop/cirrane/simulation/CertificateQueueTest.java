@@ -1,6 +1,7 @@
 package coop.cirrane.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.block.Block;
@@ -96,6 +97,21 @@ class CertificateQueueTest extends ClusterTest {
     assertEquals(secondBlock.header().height(), follower.getHeadHeight());
     assertEquals(1, follower.getProcess().getSignatureCheckCount() - checkCount);
     assertEquals(List.of(), sentVotes);
+  }
+
+  @Test
+  void aSkippedCertificateWithAVoteThatTheJournalLacksStopsTheVoting() {
+    Statement forgotten = new Statement(VoteKind.FINALIZE, firstBlock.view(), firstBlock.hash());
+    Certificate certificate =
+        new Certificate(
+            forgotten,
+            NodeSet.of(4, IntStream.range(0, 4)),
+            aggregateVotes(forgotten, getEpoch().id(), 4));
+    deliverMessage(honestSender, new Message.Certificates(0, List.of(certificate)));
+    deliverCertificate(VoteKind.FINALIZE, secondBlock);
+    cluster.advanceTime(STEP_DURATION);
+    assertEquals(secondBlock.header().height(), follower.getHeadHeight());
+    assertFalse(follower.isVoting());
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import coop.cirrane.consensus.host.ReplicaConfig;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.ballot.Choice;
@@ -16,12 +17,14 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.range.Anchor;
 import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.core.range.RangeRecord;
+import coop.cirrane.core.range.VoterAttestation;
 import coop.cirrane.simulation.byzantine.RecordForger;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import coop.cirrane.simulation.cluster.SimulatedDisk;
 import coop.cirrane.simulation.cluster.SimulatedKeys;
 import coop.cirrane.simulation.cluster.SimulatedNode;
+import coop.cirrane.simulation.scenario.Configs;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -223,6 +226,66 @@ class HeldRecordTest extends OffenseTest {
     Anchor later = signRecord(0, passProposal(LIFETIME), "y").record().anchor();
     recordBallots(signRecord(0, later, 0, "ny"));
     assertProved();
+  }
+
+  /** The leader takes the records as its own, so that no node holds them from a message. */
+  private void recordAsLeader(SubmittedRecord... signed) {
+    SimulatedNode leader = cluster.getLeader();
+    Message message = new Message.Records(getEpoch().number(), false, List.of(signed));
+    leader.execute(replica -> replica.onMessage(leader.getId(), message));
+    cluster.runUntil("a block holds the record", TIMEOUT, () -> isRecorded(signed[0]));
+    cluster.advanceTime(Duration.ofMillis(100));
+  }
+
+  @ParameterizedTest(name = "isFirstCounted={0}, isPageRemoved={1}")
+  @CsvSource({"true, false", "true, true", "false, false"})
+  void aSkippedChoiceThatOnlyABlockHoldsIsCompared(boolean isFirstCounted, boolean isPageRemoved) {
+    Digest openingHash = passProposal(SHORT_LIFETIME);
+    if (isFirstCounted) {
+      recordBallots(signRecord(0, openingHash, "y"));
+    }
+    advanceSeconds(9);
+    if (isPageRemoved) {
+      removeShortPages();
+    }
+    if (!isFirstCounted) {
+      recordAsLeader(signWithOpenNumber(0, passProposal(LIFETIME), Choice.YES));
+    }
+    recordAsLeader(signWithOpenNumber(0, passProposal(LIFETIME), Choice.NO));
+    assertProved();
+  }
+
+  @Test
+  void aSkippedChoiceInAnAggregateIsCompared() {
+    start(
+        createOptions(1, 7)
+            .setConfig(Configs.create(false, ReplicaConfig.DEFAULT.pipelineDepth(), 2))
+            .setBehavior(0, SCRIPTED)
+            .setBehavior(6, SCRIPTED)
+            .setVotePattern((index, _) -> index % 6 == 0 ? Choice.BLANK : Choice.YES));
+    rotateLeaderUntil(SimulatedNode::isHonest);
+    recordBallots(signRecord(0, passProposal(SHORT_LIFETIME), "y"));
+    advanceSeconds(9);
+    Digest openingHash = passProposal(LIFETIME);
+    SubmittedRecord signed = signWithOpenNumber(0, openingHash, Choice.NO);
+    recordAsLeader(signed, signWithOpenNumber(6, openingHash, Choice.NO));
+    assertTrue(
+        cluster.getInvariants().getBlocks().stream()
+            .flatMap(block -> block.listRecords().stream())
+            .filter(signed.record()::hasMessageOf)
+            .allMatch(record -> record.attestation() instanceof VoterAttestation.Aggregate));
+    assertProved();
+  }
+
+  /**
+   * Signs {@code choice} on number 0, and a yes on the proposal that {@code openingHash} opened.
+   */
+  private SubmittedRecord signWithOpenNumber(int nodeIndex, Digest openingHash, Choice choice) {
+    RangeRecord open = signRecord(nodeIndex, openingHash, "y").record();
+    return getForger(nodeIndex)
+        .signRecord(
+            open.anchor(),
+            RangeChoices.of(Map.of(0L, choice, open.choices().firstNumber(), Choice.YES)));
   }
 
   @Test

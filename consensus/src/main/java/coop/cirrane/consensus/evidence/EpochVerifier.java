@@ -76,7 +76,11 @@ final class EpochVerifier {
     return scheme
         .aggregate(List.of(signature))
         .map(compressed -> createVote(signerIndex, statement, compressed))
-        .filter(vote -> vote.verify(scheme, epoch));
+        .filter(this::isValid);
+  }
+
+  boolean isValid(OfVote vote) {
+    return vote.verify(scheme, epoch);
   }
 
   /** Returns whether two conflicting votes, if they are valid, name an offender that is new. */

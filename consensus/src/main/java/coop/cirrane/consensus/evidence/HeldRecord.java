@@ -43,6 +43,9 @@ final class HeldRecord {
   /** Whether a comparison has needed a block that this node lacked. */
   boolean awaitsHistory;
 
+  /** Whether it was taken from a final block. Only such a record can be an aggregate. */
+  boolean isFromBlock;
+
   boolean isComparedWithHeldRecords;
   boolean isVerified;
   boolean isLogged;
@@ -52,12 +55,21 @@ final class HeldRecord {
   /** Decides which record a full quota drops. It is -1 until that needs it. */
   int priority = -1;
 
+  /** Requires a record with one signer. */
   HeldRecord(long sequence, String senderId, EpochRecord signed) {
+    this(
+        sequence,
+        senderId,
+        signed,
+        ((VoterAttestation.Single) signed.record().attestation()).voterNumber());
+  }
+
+  HeldRecord(long sequence, String senderId, EpochRecord signed, int voterNumber) {
     this.sequence = sequence;
     this.senderId = senderId;
     epoch = signed.epoch();
     record = signed.record();
-    voterNumber = ((VoterAttestation.Single) record.attestation()).voterNumber();
+    this.voterNumber = voterNumber;
     nextNumber = record.choices().firstNumber();
   }
 

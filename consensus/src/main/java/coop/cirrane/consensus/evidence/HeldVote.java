@@ -1,6 +1,7 @@
 package coop.cirrane.consensus.evidence;
 
 import coop.cirrane.consensus.host.ReplicaContext;
+import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.Statement;
 
 /** Names a vote of a {@link VoteWindow} that may need forwarding. */
@@ -19,6 +20,9 @@ final class HeldVote {
 
   private long backoffMs;
 
+  /** The window that drew the receivers of the last forward. */
+  private EpochView forwardedWindow = EpochView.FIRST;
+
   HeldVote(int signerIndex, Statement statement, long retentionStartMs, boolean isLate) {
     this.signerIndex = signerIndex;
     this.statement = statement;
@@ -35,7 +39,17 @@ final class HeldVote {
         >= (clock.getTimeMs() == forwardedClockMs ? backoffMs : RetentionClock.FORWARD_INTERVAL_MS);
   }
 
-  void markForwarded(long nowMs, RetentionClock clock) {
+  /** Returns whether a forward now would repeat one while the retention period runs out. */
+  boolean isRepeat(RetentionClock clock) {
+    return forwardedClockMs >= 0 && clock.getTimeMs() != forwardedClockMs;
+  }
+
+  boolean wasForwardedIn(EpochView window) {
+    return forwardedWindow.equals(window);
+  }
+
+  void markForwarded(long nowMs, RetentionClock clock, EpochView window) {
+    forwardedWindow = window;
     backoffMs =
         clock.getTimeMs() == forwardedClockMs ? 2 * backoffMs : RetentionClock.FORWARD_INTERVAL_MS;
     forwardedMs = nowMs;

@@ -47,7 +47,7 @@ sealed interface LogEntry extends Encodable {
   }
 
   private static Optional<LogEntry> read(ByteReader reader) {
-    int tag = reader.readTag(13);
+    int tag = reader.readTag(14);
     long epoch = reader.readLong();
     return Optional.ofNullable(
         switch (tag) {
@@ -72,6 +72,7 @@ sealed interface LogEntry extends Encodable {
           case 12 ->
               new DeferredVote(
                   new Sender(readNodeId(reader), Digest.read(reader)), readVote(epoch, reader));
+          case 13 -> new ExtraCertificate(epoch, readNodeId(reader), OfVote.read(reader));
           default -> readReleasedFormat(tag, reader);
         });
   }
@@ -138,6 +139,19 @@ sealed interface LogEntry extends Encodable {
     @Override
     public void write(ByteWriter writer) {
       writer.writeByte(1).writeLong(epoch).write(vote);
+    }
+  }
+
+  /** One of the {@link ExtraCertificates}, which counts as unverified. */
+  record ExtraCertificate(long epoch, String senderId, OfVote certificate) implements WindowEntry {
+    @Override
+    public EpochView getEpochView() {
+      return new EpochView(epoch, certificate.statement().view());
+    }
+
+    @Override
+    public void write(ByteWriter writer) {
+      writer.writeByte(13).writeLong(epoch).writeString(senderId).write(certificate);
     }
   }
 

@@ -38,6 +38,7 @@ public final class OffenseDetector {
   private final VoteTable votes;
   private final VoteForwarder forwarder;
   private final VoteReceiver receiver;
+  private final EmbeddedSignatures embedded;
   private final RecordHolder records;
 
   /** A power loss can leave entries of an epoch that the ledger then lacks. */
@@ -55,6 +56,7 @@ public final class OffenseDetector {
     votes = new VoteTable(replica, clock, log, outbox::addOwnEvidence, this::getCurrent);
     forwarder = new VoteForwarder(clock, log, votes, this::getCurrent);
     receiver = new VoteReceiver(replica, clock, log, votes, forwarder, this::getCurrent);
+    embedded = new EmbeddedSignatures(clock, votes, receiver, this::getCurrent);
     records = new RecordHolder(replica, clock, log, outbox, this::getCurrent);
   }
 
@@ -97,11 +99,24 @@ public final class OffenseDetector {
     log.addEntry(new LogEntry.PendingEvidence(evidence), true);
   }
 
-  /** Takes the signatures of any message, also from an ignored node or during a replay. */
+  private boolean isAdmissible(String peerId, Message message) {
+    return message.epoch() >= 0
+        && message.epoch() <= Limits.MAX_JSON_INTEGER
+        && getCurrent().getNodeIndex(peerId) >= 0;
+  }
+
+  /**
+   * Follows {@link #onMessage}, and takes the signatures that consensus has not passed on since.
+   */
+  public void onMessageHandled(String peerId, Message message) {
+    if (isAdmissible(peerId, message)) {
+      embedded.onMessage(peerId, message);
+    }
+  }
+
+  /** Takes the votes and records of any message, also from an ignored node or during a replay. */
   public void onMessage(String peerId, Message message) {
-    if (message.epoch() < 0
-        || message.epoch() > Limits.MAX_JSON_INTEGER
-        || getCurrent().getNodeIndex(peerId) < 0) {
+    if (!isAdmissible(peerId, message)) {
       return;
     }
     switch (message) {
@@ -178,10 +193,12 @@ public final class OffenseDetector {
       clock.addElapsedTime(Tuning.MAINTENANCE_INTERVAL_MS);
     }
     receiver.runMaintenance();
+    embedded.runMaintenance();
     if (!getCurrent().context().isReplaying()) {
       forwarder.runMaintenance();
     }
-    votes.runMaintenance(forwarder::isFinished);
+    votes.runMaintenance(
+        window -> window.extras.getDue().isEmpty() && forwarder.isFinished(window));
     records.runMaintenance();
     log.rotateIfDue(
         votes.getByteCount() + records.getByteCount(),

@@ -135,12 +135,14 @@ final class RecordChecker {
 
   private void checkRecord(HeldRecord held, EngineState state) {
     long nowMs = replica.getNowMs();
-    RecordAssessment assessment = state.assessRecord(held.record, replica.getBlockTimeMs(state));
-    remainingWork -=
-        1 + held.record.choices().wordCount() / 4 + assessment.coldLoad() / COLD_LOAD_PER_WORK;
-    if (assessment.refusal().isEmpty()) {
-      forwardRecord(held);
-      return;
+    remainingWork -= 1 + held.record.choices().wordCount() / 4;
+    if (!held.isFromBlock) {
+      RecordAssessment assessment = state.assessRecord(held.record, replica.getBlockTimeMs(state));
+      remainingWork -= assessment.coldLoad() / COLD_LOAD_PER_WORK;
+      if (assessment.refusal().isEmpty()) {
+        forwardRecord(held);
+        return;
+      }
     }
     held.firstForwardedMs = Long.MAX_VALUE;
     records.forwardedRecords.remove(held);
@@ -221,6 +223,28 @@ final class RecordChecker {
       }
     }
     return !held.isReleased;
+  }
+
+  /**
+   * Holds records of the newest final block, unless the tallies have all of their ballots. Within
+   * the work of one run, it finishes those that contradict nothing. The others stay due.
+   */
+  void addRecordedBallots(List<HeldRecord> recorded, EngineState state) {
+    long savedWork = remainingWork;
+    remainingWork = MAX_WORK;
+    for (HeldRecord held : recorded) {
+      boolean isCompared = compareWithTallies(held, state) == TallyResult.COMPLETE;
+      if ((isCompared && isRedundant(held, state)) || !records.tryAddRecord(held) || !isCompared) {
+        continue;
+      }
+      List<HeldRecord> candidates = records.listRecords(held.voterNumber);
+      remainingWork -= candidates.size() / 16;
+      if (candidates.stream().noneMatch(other -> held.conflictsWith(other.record))) {
+        records.setDueMs(held, Long.MAX_VALUE);
+        records.markFinished(held);
+      }
+    }
+    remainingWork = savedWork;
   }
 
   /** Releases the record if the tallies have all of its ballots. No limit on the work applies. */

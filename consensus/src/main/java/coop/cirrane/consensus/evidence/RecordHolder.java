@@ -24,6 +24,9 @@ import java.util.stream.Stream;
  * journal/held-records.md.
  */
 final class RecordHolder {
+  /** The expected number of nodes that read stored blocks for a record of a final block. */
+  private static final int READER_COUNT = 16;
+
   private final ReplicaContext replica;
   private final RetentionClock clock;
   private final Supplier<CurrentEpoch> getCurrent;
@@ -126,9 +129,44 @@ final class RecordHolder {
   /** Releases the records of the block, and makes those due that one of them contradicts. */
   void onCommitted(BlockOutcome outcome) {
     anchors.addBlock(outcome.block());
-    if (records.getByteCount() == 0) {
-      return;
+    if (records.getByteCount() > 0) {
+      compareWithBlock(outcome);
     }
+    // The nodes that followed the chain have compared what a replay commits.
+    if (!outcome.skippingRecords().isEmpty() && !getCurrent.get().context().isReplaying()) {
+      holdSkippingRecords(outcome);
+    }
+  }
+
+  /** Execution compares no ballot past its deadline, and a faulty leader need not have sent it. */
+  private void holdSkippingRecords(BlockOutcome outcome) {
+    Snapshot snapshot = outcome.epoch().snapshot();
+    int selfIndex = getCurrent.get().context().selfIndex;
+    // A leader cannot predict this draw, and an overload does not make every node read.
+    boolean readsRemovedPages =
+        selfIndex >= 0
+            && replica.host().getRandom().nextLong(snapshot.totalWeight())
+                < (long) READER_COUNT * snapshot.getWeight(selfIndex);
+    List<HeldRecord> skipping = new ArrayList<>();
+    for (RangeRecord recorded : outcome.skippingRecords()) {
+      EpochRecord signed = new EpochRecord(snapshot.epoch(), recorded);
+      for (int nodeIndex : recorded.attestation().listNodeIndexes(snapshot)) {
+        int voterNumber = snapshot.getVoterNumber(nodeIndex);
+        // No node has this ID, so each voter's recorded ballots have a quota of their own.
+        HeldRecord held = new HeldRecord(nextSequence++, ":" + voterNumber, signed, voterNumber);
+        held.isOwn = true;
+        held.isFromBlock = true;
+        held.isRecorded = true;
+        held.isVerified = true;
+        held.retentionStartMs = readsRemovedPages ? clock.getTimeMs() : ReplicaContext.NEVER_MS;
+        held.dueMs = replica.getNowMs();
+        skipping.add(held);
+      }
+    }
+    checker.addRecordedBallots(skipping, (EngineState) replica.getFinalizedState());
+  }
+
+  private void compareWithBlock(BlockOutcome outcome) {
     Snapshot snapshot = outcome.epoch().snapshot();
     Set<RangeRecord> skippingRecords = Sets.newIdentityHashSet();
     skippingRecords.addAll(outcome.skippingRecords());
@@ -206,6 +244,6 @@ final class RecordHolder {
   }
 
   Stream<LogEntry> streamCarriedEntries() {
-    return records.streamRecords().map(HeldRecord::toLogEntry);
+    return records.streamRecords().filter(held -> !held.isFromBlock).map(HeldRecord::toLogEntry);
   }
 }

@@ -77,10 +77,12 @@ final class SignatureLog {
     isUrgent |= isEntryUrgent;
   }
 
-  /** Writes the state that the record has at the next write. */
+  /** Writes the state that the record has at the next write. Every node has those of a block. */
   void addRecord(HeldRecord held) {
-    unwrittenRecords.add(held);
-    isUrgent |= !held.isLogged;
+    if (!held.isFromBlock) {
+      unwrittenRecords.add(held);
+      isUrgent |= !held.isLogged;
+    }
   }
 
   void removeRecord(HeldRecord held) {

@@ -10,6 +10,7 @@ import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.evidence.SignedClaim.OfVote;
 import coop.cirrane.core.vote.EpochView;
+import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,7 +32,8 @@ import java.util.stream.Stream;
 /**
  * Brings together conflicting votes that different nodes hold. A holder sends each vote that
  * disagrees with the chain to three drawn nodes, which send it to all nodes. Nobody forwards a vote
- * that agrees, so a peer that has missed messages gets the forwarded ones again.
+ * that agrees, so a peer that has missed messages gets the forwarded ones again. The drawn nodes
+ * can be faulty, so a holder sends most repeats to all nodes itself.
  */
 final class VoteForwarder {
   /** These three are per maintenance run. Each forwarded vote costs a pairing check. */
@@ -106,11 +108,10 @@ final class VoteForwarder {
   void runMaintenance() {
     CurrentEpoch current = getCurrent.get();
     EpochContext context = current.context();
-    List<LogEntry.ForwardedVote> votes = takeDueVotes();
+    List<LogEntry.ForwardedVote> repeats = new ArrayList<>();
+    List<LogEntry.ForwardedVote> votes = takeDueVotes(repeats);
     sendVotes(current.streamAggregators(), votes);
-    if (current.isAggregator(context.selfIndex)) {
-      dueBroadcasts.addAll(0, votes);
-    }
+    dueBroadcasts.addAll(0, current.isAggregator(context.selfIndex) ? votes : repeats);
     boolean isIntervalOver = context.getNowMs() - lastBroadcastMs >= NULLIFY_BROADCAST_INTERVAL_MS;
     if (dueBroadcasts.stream().anyMatch(vote -> isIntervalOver || !isNullify(vote))) {
       lastBroadcastMs = context.getNowMs();
@@ -150,10 +151,14 @@ final class VoteForwarder {
 
   /**
    * Signers take turns, so that none can delay another's vote. A signer's votes for blocks that
-   * nobody has proposed go last, since it can sign any number of them.
+   * nobody has proposed go last, since it can sign any number of them. {@code repeats} gets those
+   * of the result that this node must send to all nodes.
    */
-  private List<LogEntry.ForwardedVote> takeDueVotes() {
-    long nowMs = getCurrent.get().context().getNowMs();
+  private List<LogEntry.ForwardedVote> takeDueVotes(List<LogEntry.ForwardedVote> repeats) {
+    CurrentEpoch current = getCurrent.get();
+    long nowMs = current.context().getNowMs();
+    EpochView currentWindow =
+        new EpochView(current.getNumber(), Views.getFirstView(current.getWindow()));
     List<Candidate> due = new ArrayList<>();
     for (VoteWindow window : table.getWindows()) {
       window.unconfirmedVotes.removeIf(
@@ -180,13 +185,24 @@ final class VoteForwarder {
     for (Candidate next : RoundRobin.interleave(queues)) {
       if ((!isCommon(next) || commonCount++ < MAX_COMMON_COUNT)
           && checkCount++ < MAX_FORWARDED_COUNT) {
-        next.held.markForwarded(nowMs, clock);
+        // Overload causes the other repeats, and a new window draws other receivers for them.
+        boolean isBroadcast =
+            next.held.isRepeat(clock)
+                && (next.held.wasForwardedIn(currentWindow)
+                    || (!isCommon(next) && next.window.isDissenting(next.held.statement)));
+        next.held.markForwarded(nowMs, clock, currentWindow);
         forwardTimesMs.put(next.held.signerIndex, nowMs);
         next.window
             .findVote(next.held.signerIndex, next.held.statement)
             .flatMap(next.window::verifyVote)
+            .map(vote -> new LogEntry.ForwardedVote(next.window.start.epoch(), vote))
             .ifPresent(
-                vote -> votes.add(new LogEntry.ForwardedVote(next.window.start.epoch(), vote)));
+                vote -> {
+                  votes.add(vote);
+                  if (isBroadcast) {
+                    repeats.add(vote);
+                  }
+                });
       }
     }
     votes.stream().filter(this::keepVote).forEach(vote -> log.addEntry(vote, false));

@@ -175,7 +175,7 @@ final class VoteReceiver {
   }
 
   /** Returns null if the window's epoch has not started, or if a read must wait. */
-  private @Nullable VoteWindow findWindow(Sender sender, EpochView view) {
+  @Nullable VoteWindow findWindow(Sender sender, EpochView view) {
     VoteWindow window = table.findWindow(view);
     CurrentEpoch current = getCurrent.get();
     if (window != null || view.epoch() > current.getNumber()) {

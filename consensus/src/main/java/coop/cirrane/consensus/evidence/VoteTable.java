@@ -171,6 +171,8 @@ final class VoteTable implements EpochVerifier.Listener {
           window.addCertificate(vote);
         }
       }
+      case LogEntry.ExtraCertificate(long _, String senderId, OfVote certificate) ->
+          window.addExtraCertificate(senderId, certificate);
       case LogEntry.Commit commit -> window.addCommit(commit);
     }
   }
@@ -227,6 +229,16 @@ final class VoteTable implements EpochVerifier.Listener {
       }
     }
     return true;
+  }
+
+  /** Requires a window that is not early, and a certificate that fits its snapshot. */
+  void addExtraCertificate(VoteWindow window, String senderId, OfVote certificate) {
+    if (window.addExtraCertificate(senderId, certificate)) {
+      byteCount += VoteWindow.CERTIFICATE_BYTES;
+      log.addEntry(
+          new LogEntry.ExtraCertificate(window.start.epoch(), senderId, certificate), false);
+      evictIfFull();
+    }
   }
 
   private void removeIfEarly(EarlyVote vote) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultiset;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.evidence.SignedClaim.OfVote;
 import coop.cirrane.core.vote.EpochView;
@@ -30,9 +31,13 @@ final class VoteWindow {
   /** The votes of a stored row, divided equally among the nodes. */
   private static final int MAX_STORED_VOTE_COUNT = 1_024;
 
+  /** The newest {@link ExtraCertificates} of a stored row. */
+  private static final int MAX_STORED_EXTRA_COUNT = 64;
+
   /** Estimates of the heap use. */
   static final int VOTE_BYTES = 256;
 
+  static final int CERTIFICATE_BYTES = 512;
   private static final int WINDOW_BYTES = 1_024;
 
   private static final Comparator<Statement> STATEMENT_ORDER =
@@ -45,6 +50,8 @@ final class VoteWindow {
 
   /** The held votes that are not known to name a committed block. */
   final List<HeldVote> unconfirmedVotes = new ArrayList<>();
+
+  final ExtraCertificates extras = new ExtraCertificates();
 
   private final Map<Integer, SignerVotes> votesBySigner = new LinkedHashMap<>();
   private final TreeMultiset<Statement> votedStatements = TreeMultiset.create(STATEMENT_ORDER);
@@ -77,7 +84,9 @@ final class VoteWindow {
   }
 
   int estimateByteCount() {
-    return WINDOW_BYTES + VOTE_BYTES * (votedStatements.size() + 2 * certificates.size());
+    return WINDOW_BYTES
+        + VOTE_BYTES * votedStatements.size()
+        + CERTIFICATE_BYTES * (certificates.size() + extras.size());
   }
 
   boolean knowsChain() {
@@ -120,6 +129,7 @@ final class VoteWindow {
       return false;
     }
     conflicting.forEach(other -> reportConflict(other, vote));
+    listConflictingExtras(vote).forEach(extras::markDue);
     if (statement.kind() == VoteKind.PROPOSE && proposalsByView.get(statement.view()).size() < 2) {
       proposalsByView.put(statement.view(), statement.blockHash());
     }
@@ -147,7 +157,15 @@ final class VoteWindow {
   /** Returns whether {@code vote}, if it is valid, proves an offense that is not proved yet. */
   boolean provesNewOffense(int signerIndex, OfVote vote) {
     return listConflictingVotes(signerIndex, vote.statement()).stream()
-        .anyMatch(other -> verifier.isNewOffense(other, vote));
+            .anyMatch(other -> verifier.isNewOffense(other, vote))
+        || !listConflictingExtras(vote).isEmpty();
+  }
+
+  /** Returns the waiting extra certificates with which {@code vote} would prove a new offense. */
+  private List<ExtraCertificates.Held> listConflictingExtras(OfVote vote) {
+    List<ExtraCertificates.Held> conflicting = extras.listConflicting(vote.statement());
+    conflicting.removeIf(held -> !verifier.isNewOffense(vote, held.certificate));
+    return conflicting;
   }
 
   /** A collector runs this for each of some 20,000 votes a second. */
@@ -169,16 +187,63 @@ final class VoteWindow {
   /** Requires a verified certificate. */
   void addCertificate(OfVote certificate) {
     Statement statement = certificate.statement();
+    listConflictingVotes(statement).forEach(other -> reportConflict(other, certificate));
+    listConflictingExtras(certificate).forEach(extras::markDue);
+    isChanged |= certificates.putIfAbsent(statement, certificate) == null;
+    extras.listWaiting(statement).stream()
+        .filter(held -> isCertified(held.certificate))
+        .forEach(extras::remove);
+    if (statement.kind() == VoteKind.FINALIZE) {
+      lastFinalView = Math.max(lastFinalView, statement.view());
+    }
+  }
+
+  /** Returns the conflicting votes and verified certificates, whoever their signers are. */
+  private List<OfVote> listConflictingVotes(Statement statement) {
     List<OfVote> conflicting = new ArrayList<>(certificates.values());
     conflicting.removeIf(other -> !other.statement().conflictsWith(statement));
     if (votedStatements.elementSet().stream().anyMatch(statement::conflictsWith)) {
       votesBySigner.values().forEach(held -> held.addConflictingVotes(statement, conflicting));
     }
-    conflicting.forEach(other -> reportConflict(other, certificate));
-    isChanged |= certificates.putIfAbsent(statement, certificate) == null;
-    if (statement.kind() == VoteKind.FINALIZE) {
-      lastFinalView = Math.max(lastFinalView, statement.view());
+    return conflicting;
+  }
+
+  /** Takes an unverified certificate, and checks no signature. Returns whether it is kept. */
+  @CanIgnoreReturnValue
+  boolean addExtraCertificate(String senderId, OfVote certificate) {
+    ExtraCertificates.Held held =
+        isCertified(certificate) ? null : extras.tryAdd(senderId, certificate);
+    if (held == null) {
+      return false;
     }
+    if (!extras.hasOtherBlock(certificate.statement())
+        && listConflictingExtras(certificate).isEmpty()
+        && listConflictingVotes(certificate.statement()).stream()
+            .noneMatch(other -> verifier.isNewOffense(other, certificate))) {
+      extras.markWaiting(held);
+    }
+    isChanged = true;
+    return true;
+  }
+
+  /** Verifies a due certificate, and reports its conflicts. Unverified rivals become due. */
+  void checkExtraCertificate(ExtraCertificates.Held held) {
+    OfVote certificate = held.certificate;
+    held.isVerified = held.isVerified || verifier.isValid(certificate);
+    if (!held.isVerified) {
+      extras.remove(held);
+      return;
+    }
+    listConflictingVotes(certificate.statement())
+        .forEach(other -> reportConflict(other, certificate));
+    for (ExtraCertificates.Held other : listConflictingExtras(certificate)) {
+      if (other.isVerified) {
+        reportConflict(other.certificate, certificate);
+      } else {
+        extras.markDue(other);
+      }
+    }
+    extras.markWaiting(held);
   }
 
   void addCommit(LogEntry.Commit commit) {
@@ -290,7 +355,21 @@ final class VoteWindow {
               statement ->
                   entries.add(createEntry(signerIndex, held.findVote(statement).orElseThrow())));
         });
+    extras.getAll().stream()
+        .skip(isReduced ? Math.max(0, extras.size() - MAX_STORED_EXTRA_COUNT) : 0)
+        .forEach(
+            held ->
+                entries.add(
+                    new LogEntry.ExtraCertificate(start.epoch(), held.senderId, held.certificate)));
     return entries;
+  }
+
+  /** Returns whether a verified certificate has the statement and all signers of {@code other}. */
+  private boolean isCertified(OfVote other) {
+    OfVote certificate = certificates.get(other.statement());
+    return certificate != null
+        && (certificate.equals(other)
+            || other.attestation().streamSigners().allMatch(certificate.attestation()::hasSigner));
   }
 
   boolean isCertified(int signerIndex, Statement statement) {

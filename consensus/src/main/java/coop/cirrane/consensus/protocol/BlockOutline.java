@@ -43,6 +43,18 @@ public record BlockOutline(
         reader.readList(PartsBody.MAX_PART_COUNT, BodyPart::read));
   }
 
+  /** Returns the {@link #toClaim} of an encoded outline, if its start is well formed. */
+  public static Optional<SignedClaim.OfVote> findClaim(byte[] encoded) {
+    try {
+      ByteReader reader = new ByteReader(encoded);
+      BlockHeader header = BlockHeader.read(reader);
+      return Optional.of(
+          SignedBlock.createClaim(header, header.computeHash(), reader.readEd25519Signature()));
+    } catch (IllegalArgumentException e) {
+      return Optional.empty();
+    }
+  }
+
   @Override
   public void write(ByteWriter writer) {
     writer.write(header).writeFixed(signature.toBytes());

@@ -90,6 +90,11 @@ final class JournalAudit {
     }
   }
 
+  /** Returns whether {@code certificate}, if it is valid, shows that the journal is stale. */
+  boolean isMissing(Certificate certificate) {
+    return certificate.signers().contains(context.selfIndex) && isMissing(certificate.statement());
+  }
+
   /** Returns false if the reply holds a forged vote of this node. */
   boolean checkVotes(Message.RecoveryReply reply) {
     for (SignedClaim claim :

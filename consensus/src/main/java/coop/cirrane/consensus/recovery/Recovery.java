@@ -254,6 +254,11 @@ public final class Recovery {
     }
   }
 
+  /** Returns whether {@link #checkCertificate} needs a certificate of the current epoch. */
+  public boolean needsCertificate(Certificate unverified) {
+    return attempt != null && attempt.audit.isMissing(unverified);
+  }
+
   /** Requires a vote of the current epoch. */
   public void onVote(int senderIndex, Statement statement) {
     if (state instanceof Forced forced) {

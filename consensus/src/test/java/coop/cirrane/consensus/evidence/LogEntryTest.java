@@ -49,7 +49,8 @@ class LogEntryTest {
                 "node-2",
                 new EpochRecord(8, new RandomRanges(values.random()).nextRecord()),
                 seed > 2),
-            new LogEntry.ReleasedRecord(9));
+            new LogEntry.ReleasedRecord(9),
+            new LogEntry.ExtraCertificate(10, "node-3", vote));
     byte[] chunk = LogEntry.encodeAll(entries);
     assertEquals(entries, LogEntry.decodeAll(chunk));
 

@@ -110,6 +110,16 @@ class JournalAuditTest {
   }
 
   @Test
+  void onlyACertificateWithALostVoteNeedsVerification() {
+    start(true, new JournalRecord.SignedVote(0, NULLIFY, Optional.empty()));
+    Statement lost = Statement.createNullify(32);
+    assertTrue(node.recovery.needsCertificate(node.createCertificate(lost, ALL_NODES)));
+    assertFalse(node.recovery.needsCertificate(node.createCertificate(lost, 1, 2, 3, 4, 5)));
+    assertFalse(node.recovery.needsCertificate(node.createCertificate(NULLIFY, ALL_NODES)));
+    assertStale(false);
+  }
+
+  @Test
   void aVoteOfThisProcessDoesNotAccountForAnotherOneInItsView() {
     start(true);
     node.signStatement(new Statement(VoteKind.NOTARIZE, 0, new Digest(1, 2, 3, 4)));

@@ -1,0 +1,24 @@
+# A certificate hid a double vote
+
+**Found by** a model-run test of the guards, on four real nodes. A faulty node put one of two conflicting FINALIZE votes into a certificate that its receivers
+skipped: the lower of two queued finalizations, or a second one of a final view. No offense was entered. A model's reading added two cases: a second proposal of
+a committed view, and a skipped certificate that holds a vote which the receiver's own journal has lost.
+
+**Cause.** The detector and the journal audit got only what consensus had verified for its own use.
+
+| Option | Result |
+| --- | --- |
+| Verify every certificate with a further signer | Rejected on paper: each view has several collectors, so it doubles or triples the pairings that [the queue](block-cost.md) saves. |
+| Hold it unverified, and verify it in the step that finds a conflict | Rejected on paper: a forged certificate can name honest signers, so one honest message could trigger thousands of checks. |
+| Drop a sender's held certificates after its first invalid one | Rejected on paper: the offender would hide its signature that way. |
+| **Hold it unverified; a conflict makes it due; verify 16 per maintenance run, with senders in turn** | Chosen. |
+
+**Fix.** After consensus has handled a message, `EmbeddedSignatures` gives the table its certificates, head and proposal, unless the window has those signatures.
+A proposal is verified at once. A certificate joins its window's `ExtraCertificates`, the log and the row. Two certificates for different blocks of one view make the newer one
+due, so a flood adds few statements to the comparison of each vote. A certificate that names the receiver on a statement that its journal lacks is verified at once.
+
+**Cost.** No signature check among honest nodes (`aCertificateWithoutAConflictCostsNoCheck`). Each further certificate takes about 512 bytes of memory for 30 s, and 130 to 210 bytes in the log.
+
+**What remains.** Certificates are not forwarded. A signature that exists only inside one node's certificate meets a rival at another node only if the rival contradicts the chain.
+
+**Tests.** `EmbeddedSignatureTest` (11 of these cases failed before), and `CertificateQueueTest.aSkippedCertificateWithAVoteThatTheJournalLacksStopsTheVoting`, which failed too.
