@@ -43,6 +43,11 @@ static final Duration TIMEOUT = Duration.ofSeconds(30);
 /** The ledger indexes of the scheduled changes, by type and key. */
 final Map<List<String>, ValueSchedule<Long>> schedules = new HashMap<>();
 
+String ledgerId;
+
+/** Whether the journal names the ledger. One that release 0.4.0 wrote does not. */
+boolean hasLedgerId;
+
 void main(String[] arguments) throws Throwable {
   Map<String, String> options = parseOptions(arguments);
   boolean isOnce = options.containsKey("--once");
@@ -54,8 +59,12 @@ void main(String[] arguments) throws Throwable {
     long maxAgeSeconds = Long.parseLong(options.getOrDefault("--max-age-seconds", "30"));
     context.setFreshness(Freshness.withMaxAge(Duration.ofSeconds(maxAgeSeconds)));
     lockJournal(arguments[1]);
+    ledgerId = genesis.ledgerId().toHex();
     long nextIndex = recoverJournal(journal);
     long endIndex = isOnce ? client.getHead(TIMEOUT).join().ledgerSize() : Long.MAX_VALUE;
+    if (!hasLedgerId && nextIndex > endIndex) {
+      refuseJournal("it names no ledger, and its next_index exceeds the ledger size " + endIndex);
+    }
     if (!isOnce) {
       Thread.ofVirtual().start(() -> followHead(client));
     }
@@ -195,7 +204,8 @@ List<Long> scheduleChange(JsonNode change) {
 }
 
 void appendRecord(RandomAccessFile journal, ArrayNode changes, long nextIndex) throws IOException {
-  ObjectNode record = Json.MAPPER.createObjectNode().put("next_index", nextIndex);
+  ObjectNode record =
+      Json.MAPPER.createObjectNode().put("ledger_id", ledgerId).put("next_index", nextIndex);
   journal.write(record.set("changes", changes).toString().getBytes(StandardCharsets.UTF_8));
   // The newline commits the record, so the record must be on disk before it.
   journal.getFD().sync();
@@ -216,10 +226,19 @@ long recoverJournal(RandomAccessFile journal) throws IOException {
   long nextIndex = 0;
   for (String line = reader.readLine(); line != null; line = reader.readLine()) {
     JsonNode record = Json.parse(line, JsonNode.class);
+    hasLedgerId |= record.has("ledger_id");
+    if (!record.path("ledger_id").asText(ledgerId).equals(ledgerId)) {
+      refuseJournal("it has ledger_id " + record.get("ledger_id") + ", expected " + ledgerId);
+    }
     record.get("changes").forEach(this::scheduleChange);
     nextIndex = record.get("next_index").longValue();
   }
   return nextIndex;
+}
+
+void refuseJournal(String cause) {
+  System.err.println("the journal belongs to another ledger: " + cause);
+  System.exit(2);
 }
 
 /** Returns the offset after the last newline before {@code endOffset}, or 0. */

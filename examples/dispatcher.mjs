@@ -84,6 +84,8 @@ const schedules = new Map();
 const timeoutsMs = nodeUrls.map(() => INITIAL_TIMEOUT_MS);
 let currentNodeIndex = 0;
 let verifiedLedgerSize = 0;
+/** Whether the journal names the ledger. One that release 0.4.0 wrote does not. */
+let hasLedgerId = false;
 /** The highest verified epoch. */
 let latestEpoch = genesis.trustedEpoch;
 
@@ -109,6 +111,10 @@ async function recoverJournal() {
     bytes = Buffer.concat([bytes, chunk]);
     for (let endOffset; (endOffset = bytes.indexOf("\n")) >= 0; bytes = bytes.subarray(endOffset + 1)) {
       const record = JSON.parse(bytes.toString("utf8", 0, endOffset));
+      hasLedgerId ||= "ledger_id" in record;
+      if ((record.ledger_id ?? genesis.ledgerId) !== genesis.ledgerId) {
+        refuseJournal(`it has ledger_id ${record.ledger_id}, expected ${genesis.ledgerId}`);
+      }
       record.changes.forEach(scheduleChange);
       nextIndex = record.next_index;
       committedLength += endOffset + 1;
@@ -116,6 +122,12 @@ async function recoverJournal() {
   }
   ftruncateSync(journal, committedLength);
   return nextIndex;
+}
+
+/** @param {string} cause */
+function refuseJournal(cause) {
+  console.error(`the journal belongs to another ledger: ${cause}`);
+  process.exit(2);
 }
 
 /** @param {object} record */
@@ -282,6 +294,9 @@ let nextIndex = await recoverJournal();
 if (isOnce && !(await updateLedgerSize())) process.exit(3);
 if (!isOnce) void followLedgerSize();
 const endIndex = isOnce ? verifiedLedgerSize : Infinity;
+if (!hasLedgerId && nextIndex > endIndex) {
+  refuseJournal(`it names no ledger, and its next_index exceeds the ledger size ${endIndex}`);
+}
 while (nextIndex < endIndex) {
   const page = await fetchPageFromAnyNode(nextIndex);
   const changes = page.entries
@@ -300,5 +315,5 @@ while (nextIndex < endIndex) {
       }),
     );
   nextIndex += page.entries.length;
-  appendRecord({ next_index: nextIndex, changes });
+  appendRecord({ ledger_id: genesis.ledgerId, next_index: nextIndex, changes });
 }

@@ -98,6 +98,7 @@ test("applies each passed decision once, although it is killed after every page"
     appendFileSync(fixture.journalFile, `{"next_index":${entry.index + 2},"changes":[]}`);
   }
   assert.equal(await fixture.runDispatcher(), 0);
+  assert.match(readFileSync(fixture.journalFile, "utf8"), /^\{"ledger_id":"[0-9a-f]{64}"/);
   const passed = receipts.filter(({ entry }) => entry.outcome === "passed");
   assert.ok(passed.length > 1 && passed.length < receipts.length);
   assert.deepEqual(
@@ -105,6 +106,18 @@ test("applies each passed decision once, although it is killed after every page"
     passed.map(({ entry, proposal }) => [entry.index, proposal.key]),
   );
 });
+
+for (const [name, record] of Object.entries({
+  "another ledger's ID": { ledger_id: "00".repeat(32), next_index: 1 },
+  "no ID and an index past the ledger": { next_index: 1000 },
+})) {
+  test(`refuses a journal with ${name}`, async (context) => {
+    const fixture = await createFixture(context, (index) => createPage(receipts[index]));
+    appendFileSync(fixture.journalFile, `${JSON.stringify({ ...record, changes: [] })}\n`);
+    assert.equal(await fixture.runDispatcher(), 2);
+    assert.deepEqual(fixture.readChanges(), []);
+  });
+}
 
 test("applies all changes of one decision, with its effective time", async (context) => {
   const ledger = [readReceipt("receipt-several-changes.json")];

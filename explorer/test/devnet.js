@@ -64,6 +64,9 @@ export async function startDevnet(weights = WEIGHTS) {
       `--node=${url}`,
       `--genesis=${join(directory, "genesis.json")}`,
       `--member-key=${join(directory, "members", "birch.key")}`,
+      // The pages must show any key, and rival proposals.
+      "--literal",
+      "--any-order",
       ...options,
     );
 

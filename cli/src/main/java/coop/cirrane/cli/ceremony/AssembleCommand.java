@@ -83,6 +83,15 @@ final class AssembleCommand implements Callable<Integer> {
     checkArgument(errors.isEmpty(), "%s", String.join("; ", errors));
     Genesis genesis =
         new Genesis(descriptors.getFirst().name(), commitQuorumPercent, types.values(), snapshot);
+    for (ProposalType type : genesis.types()) {
+      int percent = thresholdPercents.getOrDefault(type.name(), type.thresholdPercent());
+      checkArgument(
+          percent == type.thresholdPercent(),
+          "--type %s must be at least %s, the highest threshold of the other types, got %s",
+          type.name(),
+          type.thresholdPercent(),
+          percent);
+    }
     Json.writeFile(Files.createFile(genesisFile), genesis);
     output.printResult(CheckCommand.summarizeGenesis(genesis));
     return ExitCode.SUCCESS;

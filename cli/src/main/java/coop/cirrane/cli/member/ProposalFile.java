@@ -3,6 +3,7 @@ package coop.cirrane.cli.member;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ascii;
 import coop.cirrane.cli.DurationConverter;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.Times;
@@ -19,7 +20,9 @@ import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.KeyChange;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -45,9 +48,15 @@ final class ProposalFile {
   private final ProposalFactory factory;
   private final ProposalDraft defaults;
   private final long defaultVersion;
+  private final boolean isLiteral;
 
-  /** {@code defaults} and {@code defaultVersion} fill the cells that a row leaves empty. */
-  ProposalFile(ProposalFactory factory, ProposalDraft defaults, long defaultVersion) {
+  /**
+   * {@code defaults} and {@code defaultVersion} fill the cells that a row leaves empty. With {@code
+   * isLiteral}, keys, rationales and the strings of a JSON file are taken as they are.
+   */
+  ProposalFile(
+      ProposalFactory factory, ProposalDraft defaults, long defaultVersion, boolean isLiteral) {
+    this.isLiteral = isLiteral;
     this.factory = factory;
     this.defaults = defaults;
     this.defaultVersion = defaultVersion;
@@ -55,9 +64,34 @@ final class ProposalFile {
 
   /** Reports each invalid row to {@code output}, and then throws. */
   List<Row<ProposalDraft>> readRows(Path file, Output output) throws IOException {
-    if (JSON_FILE_NAME.matcher(file.toString()).matches()) {
-      return JsonLines.readRows(file, output, this::convertObject);
+    List<Row<ProposalDraft>> drafts =
+        JSON_FILE_NAME.matcher(file.toString()).matches()
+            ? readObjects(file, output)
+            : readTable(file, output);
+    if (!isLiteral) {
+      KeyChecks.checkLongNumbers(file, drafts);
     }
+    return drafts;
+  }
+
+  private List<Row<ProposalDraft>> readObjects(Path file, Output output) throws IOException {
+    List<Row<ProposalDraft>> drafts = JsonLines.readRows(file, output, this::convertObject);
+    if (!isLiteral) {
+      checkText(
+          drafts.stream()
+              .filter(row -> row.value().changes().getFirst().value().startsWith("\""))
+              .toList(),
+          "pass --literal to sign the string",
+          new RowCollector<>(file, output));
+    }
+    return drafts;
+  }
+
+  private List<Row<ProposalDraft>> readTable(Path file, Output output) throws IOException {
+    checkArgument(
+        !Files.readAttributes(file, BasicFileAttributes.class).isOther(),
+        "%s is a pipe or a device, but a table is read several times; save it to a file first",
+        file);
     RowCollector<ProposalDraft> rows = new RowCollector<>(file, output);
     if (!TableReader.hasColumns(file, SCHEMA.requiredColumns()) && WeightFile.isWeightTable(file)) {
       for (Row<KeyChange> row :
@@ -77,17 +111,22 @@ final class ProposalFile {
     ValueCells valueCells = new ValueCells(table);
     table.rows().forEach(row -> rows.addRow(row.lineNumber(), () -> convertRow(row, valueCells)));
     List<Row<ProposalDraft>> drafts = rows.finish();
-    checkBareText(table.rows(), drafts, new RowCollector<>(file, output));
+    checkText(
+        IntStream.range(0, drafts.size())
+            .filter(index -> ValueCells.isBareText(table.rows().get(index)))
+            .mapToObj(drafts::get)
+            .toList(),
+        "put text in double quotes",
+        new RowCollector<>(file, output));
     return drafts;
   }
 
   /** A cell that is no number or boolean here can be one in its author's spreadsheet. */
-  private void checkBareText(
-      List<TableRow> rows, List<Row<ProposalDraft>> drafts, RowCollector<KeyChange> checkedRows) {
+  private void checkText(
+      List<Row<ProposalDraft>> drafts, String remedy, RowCollector<KeyChange> checkedRows) {
     List<Row<KeyChange>> textRows =
-        IntStream.range(0, rows.size())
-            .filter(index -> ValueCells.isBareText(rows.get(index)))
-            .mapToObj(index -> drafts.get(index).map(draft -> draft.changes().getFirst()))
+        drafts.stream()
+            .map(row -> row.map(draft -> draft.changes().getFirst()))
             .filter(row -> !ProposalType.isGovernance(row.value().type(), RulesVersion.LATEST))
             .toList();
     if (textRows.isEmpty()) {
@@ -101,7 +140,7 @@ final class ProposalFile {
           row.lineNumber(),
           () -> {
             ValueCells.checkKeyHoldsText(
-                row.value(), currentValues.get(Schedules.toKey(row.value())));
+                row.value(), currentValues.get(Schedules.toKey(row.value())), remedy);
             return row.value();
           });
     }
@@ -139,15 +178,26 @@ final class ProposalFile {
                     SCHEMA.requiredColumns(),
                     SCHEMA.optionalColumns()));
     checkArgument(object.has("value"), "value is missing");
+    String type = factory.getTypeName(getText(object, "type"));
+    if (!isLiteral
+        && object.get("value").isTextual()
+        && !ProposalType.isGovernance(type, RulesVersion.LATEST)) {
+      ValueCells.checkJsonString(object.get("value").textValue());
+    }
     return createDraft(
         new KeyChange(
-            factory.getTypeName(getText(object, "type")),
+            type,
             getText(object, "key"),
             object.get("value").toString(),
-            object.hasNonNull("expected_version")
+            hasCell(object, "expected_version")
                 ? parseVersion(object.get("expected_version"))
                 : defaultVersion),
-        name -> object.hasNonNull(name) ? Optional.of(getText(object, name)) : Optional.empty());
+        name -> hasCell(object, name) ? Optional.of(getText(object, name)) : Optional.empty());
+  }
+
+  /** Converters write an empty cell as an empty string. */
+  private static boolean hasCell(JsonNode object, String name) {
+    return object.hasNonNull(name) && !"".equals(object.get(name).textValue());
   }
 
   private static long parseVersion(JsonNode version) {
@@ -169,6 +219,17 @@ final class ProposalFile {
   }
 
   private ProposalDraft createDraft(KeyChange change, Function<String, Optional<String>> findCell) {
+    if (!isLiteral) {
+      KeyChecks.checkKey(change.key());
+      findCell
+          .apply("rationale")
+          .ifPresent(
+              cell ->
+                  checkArgument(
+                      !ValueCells.isSpreadsheetArtifact(cell),
+                      "rationale \"%s\" looks like a spreadsheet's formula or error; correct it, or pass --literal to sign it as written",
+                      Ascii.truncate(cell, 80, "...")));
+    }
     return factory.checkDraft(
         new ProposalDraft(
             List.of(change),

@@ -93,6 +93,12 @@ final class ProposalOptions {
       description = "Make all rows of --file one proposal, which applies entirely or not at all.")
   private boolean isAtomic;
 
+  @Option(
+      names = "--literal",
+      description =
+          "Sign keys, rationales and a JSON file's strings as written, although they look altered or mistyped.")
+  private boolean isLiteral;
+
   boolean hasFile() {
     return file != null;
   }
@@ -128,13 +134,16 @@ final class ProposalOptions {
       return factory.createProposals(
           mergeRows(
               file,
-              new ProposalFile(factory, defaults, version).readRows(file, output),
+              new ProposalFile(factory, defaults, version, isLiteral).readRows(file, output),
               factory,
               output));
     }
     checkArgument(!isAtomic, "--atomic requires --file");
     if (type == null || key == null || value == null) {
       throw new IllegalArgumentException("give --type, --key and --value, or --file");
+    }
+    if (!isLiteral) {
+      KeyChecks.checkKey(key);
     }
     KeyChange change = new KeyChange(factory.getTypeName(type), key, value, version);
     return factory.createProposals(

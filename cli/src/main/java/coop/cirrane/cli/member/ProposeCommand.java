@@ -1,5 +1,6 @@
 package coop.cirrane.cli.member;
 
+import com.google.common.collect.Lists;
 import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.ConnectionOptions;
 import coop.cirrane.cli.Output;
@@ -46,6 +47,7 @@ public final class ProposeCommand implements Callable<Integer> {
       GovernanceOrder.checkIndependence(rows, () -> session.getCurrentEpoch().snapshot());
       boolean isOneProposal = !proposalOptions.hasFile() || proposalOptions.isAtomic();
       if (isDryRun) {
+        submitOptions.startOrderCheck(session, Lists.transform(rows, Row::value), output).run();
         DryRun dryRun = new DryRun(session, dominance, output);
         return isOneProposal ? dryRun.checkOne(rows.getFirst().value()) : dryRun.checkAll(rows);
       }

@@ -16,6 +16,7 @@ import coop.cirrane.core.api.SubmissionResult;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.KeyChange;
+import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.receipt.VerifiedReceipt;
 import coop.cirrane.node.disk.DurableFiles;
@@ -51,6 +52,12 @@ final class SubmitOptions {
       description = "Return once a node has received the proposal, which is not a commit.")
   private boolean isNoWait;
 
+  @Option(
+      names = "--any-order",
+      description =
+          "Submit although an open proposal has the same key, and the order of their outcomes decides which scheduled value is cancelled.")
+  private boolean allowsAnyOrder;
+
   private boolean mayBeRepeated;
 
   /** Declares that the proposals were signed earlier, so that they can have outcomes already. */
@@ -62,11 +69,26 @@ final class SubmitOptions {
     return receiptDirectory != null;
   }
 
+  /** Starts the check of {@link OpenSchedules}, and returns the action that ends it. */
+  Runnable startOrderCheck(ClientSession session, List<Proposal> proposals, Output output) {
+    if (allowsAnyOrder) {
+      return () -> {};
+    }
+    OpenSchedules schedules = new OpenSchedules(session, proposals);
+    return () -> schedules.checkOrder(mayBeRepeated, output);
+  }
+
+  private void checkEffects(ClientSession session, List<Proposal> proposals, Output output) {
+    Runnable finishOrderCheck = startOrderCheck(session, proposals, output);
+    SubmissionWarnings.printWarnings(session, proposals, mayBeRepeated, output);
+    finishOrderCheck.run();
+  }
+
   int submitOne(ClientSession session, SignedProposal signed, Output output) {
     checkArgument(
         receiptDirectory == null, "--receipt-dir is for a file of proposals; use --receipt");
     checkArgument(receiptFile == null || !isNoWait, "--no-wait excludes --receipt");
-    SubmissionWarnings.printWarnings(session, List.of(signed.proposal()), mayBeRepeated, output);
+    checkEffects(session, List.of(signed.proposal()), output);
     if (isNoWait) {
       return Outcomes.printReceived(
           output,
@@ -110,8 +132,7 @@ final class SubmitOptions {
       checkArgument(
           Files.isWritable(receiptDirectory), "--receipt-dir %s is not writable", receiptDirectory);
     }
-    SubmissionWarnings.printWarnings(
-        session, Lists.transform(rows, row -> row.value().proposal()), mayBeRepeated, output);
+    checkEffects(session, Lists.transform(rows, row -> row.value().proposal()), output);
     ObjectNode report = runRows(session, rows, output);
     output.printResult(report);
     return RowRunner.getExitCode(report);

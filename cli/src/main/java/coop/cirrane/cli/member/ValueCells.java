@@ -3,6 +3,7 @@ package coop.cirrane.cli.member;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import coop.cirrane.cli.table.CsvLines;
 import coop.cirrane.cli.table.Table;
 import coop.cirrane.cli.table.TableRow;
@@ -69,6 +70,14 @@ final class ValueCells {
   private static final Pattern SPREADSHEET_EXPONENT =
       Pattern.compile("-?[1-9](\\.[0-9]{1,30})?E\\+[0-9]{2,3}");
 
+  /**
+   * A number with grouped digits, a decimal comma before an exponent, a percent or a currency sign.
+   */
+  private static final Pattern CONVERTED_AMOUNT =
+      Pattern.compile(
+          "-?[1-9][0-9]{0,2}([.,'\\h][0-9]{3})+[.,][0-9]{1,2}|-?[1-9],[0-9]+E\\+[0-9]+"
+              + "|-?\\p{Sc}\\h?-?[0-9][0-9.,]*|-?[0-9][0-9.,]*\\h?[%\\p{Sc}]");
+
   /** A number with a letter for a digit, or only punctuation. */
   private static final Pattern NEAR_NUMBER =
       Pattern.compile("(?=.*[0-9])[+-]?[0-9OoIl.,]+|[^\\p{L}\\p{N}]+");
@@ -79,6 +88,12 @@ final class ValueCells {
           CURRENCY_PREFIX
               + "[^\\p{L}\\p{N}]*+[0-9][0-9.,'\u2019\\h]*+((?!per\\h)[^0-9\\h/]++[23]?\\h?)?"
               + "((/|per\\h)\\h?[^0-9\\h/]++[23]?\\h?){0,4}");
+
+  /** Word processors and spreadsheets replace typed double quotes. Only those mark JSON text. */
+  private static final Pattern TYPOGRAPHIC_QUOTES =
+      Pattern.compile(
+          "[\\p{Pi}\\p{Pf}\u201E\u201A\u300C\u300E\uFF02'].*[\\p{Pi}\\p{Pf}\u300D\u300F\uFF02'\"]",
+          Pattern.DOTALL);
 
   private final boolean mayHaveDecimalCommas;
   private final Set<String> typesWithScalars = new HashSet<>();
@@ -119,15 +134,39 @@ final class ValueCells {
     return !isJson(cell) && !isBoolean(cell) && !DECIMAL_COMMA.matcher(cell).matches();
   }
 
+  static boolean isInTypographicQuotes(String cell) {
+    return TYPOGRAPHIC_QUOTES.matcher(cell).matches();
+  }
+
+  static boolean isSpreadsheetArtifact(String cell) {
+    return SPREADSHEET_ARTIFACT.matcher(cell).matches();
+  }
+
+  /** Converters write every cell of a table as a JSON string, whatever it holds. */
+  static void checkJsonString(String text) {
+    String cell = CharMatcher.whitespace().trimFrom(text);
+    checkArgument(
+        !cell.isEmpty()
+            && !isJson(cell)
+            && !isBoolean(cell)
+            && !DECIMAL_COMMA.matcher(cell).matches()
+            && !CONVERTED_AMOUNT.matcher(cell).matches()
+            && !isSpreadsheetArtifact(cell)
+            && !isInTypographicQuotes(cell),
+        "value \"%s\" is a string, but looks like a converted cell that holds no text; write a number, boolean or object without quotes, or pass --literal to sign the string",
+        Ascii.truncate(text, 80, "..."));
+  }
+
   /** {@code currentValue} is JSON text, or null if the key has none. */
-  static void checkKeyHoldsText(KeyChange change, @Nullable String currentValue) {
+  static void checkKeyHoldsText(KeyChange change, @Nullable String currentValue, String remedy) {
     if (currentValue != null) {
       String json = currentValue.strip();
       checkArgument(
           json.startsWith("\"") || json.equals("null"),
-          "value %s is text, but the key now has the value %s; write a value of that type, or put text in double quotes",
+          "value %s is text, but the key now has the value %s; write a value of that type, or %s",
           change.value(),
-          Ascii.truncate(json, 80, "..."));
+          Ascii.truncate(json, 80, "..."),
+          remedy);
     }
   }
 
@@ -145,6 +184,10 @@ final class ValueCells {
     if (isJson(cell)) {
       return cell;
     }
+    checkArgument(
+        !isInTypographicQuotes(cell),
+        "value %s has quotes that are not JSON's; write straight double quotes (\")",
+        cell);
     if (isBoolean(cell)) {
       return cell.toLowerCase(Locale.ROOT);
     }

@@ -121,7 +121,9 @@ public final class WithdrawCommand implements Callable<Integer> {
           return receipt.get();
         }
         if (opening == Opening.SEEN) {
-          throw refusal;
+          // Exit code 1 would say that the proposal is decided.
+          throw new CommandException(
+              ExitCode.BAD_INPUT, "the proposal stays open: " + refusal.getMessage(), refusal);
         }
         updateOpening(session, proposalId);
         delayMs = opening == Opening.SEEN ? 0 : OPENING_POLL_INTERVAL_MS;

@@ -101,6 +101,22 @@ class CeremonyTest {
   }
 
   @Test
+  void assembleRefusesAThresholdThatTheGenesisWouldRaise() {
+    assertError(
+        "charter_change must be at least 80",
+        runCommand(
+            2,
+            "ceremony",
+            "assemble",
+            "--output",
+            fixture.genesisFile,
+            "--type",
+            "charter_change=70",
+            descriptors));
+    assertFalse(Files.exists(fixture.genesisFile));
+  }
+
+  @Test
   void checkFindsChangeByTheAssembler() throws IOException {
     runCommand(0, "ceremony", "assemble", "--output", fixture.genesisFile, descriptors);
     replaceText(fixture.genesisFile, "\"weight\" : 21", "\"weight\" : 19");

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.MemberSigner;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.json.Json;
@@ -99,6 +100,13 @@ class DispatcherExampleTest {
           0,
           startDispatcher(cluster, urls, journal, "--once").waitFor(),
           Files.readString(directory.resolve("log")));
+
+      String ledgerId = cluster.getGenesis().ledgerId().toHex();
+      Path foreignJournal =
+          Files.writeString(
+              directory.resolve("foreign.jsonl"),
+              Files.readString(journal).replace(ledgerId, Digest.ZERO.toHex()));
+      assertEquals(2, startDispatcher(cluster, urls, foreignJournal, "--once").waitFor());
     }
 
     assertEquals(

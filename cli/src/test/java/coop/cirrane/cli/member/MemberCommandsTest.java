@@ -202,7 +202,7 @@ class MemberCommandsTest {
         List.of("blank", "yes", "blank", "blank", "blank"), tally.findValuesAsText("choice"));
     assertEquals(tally.get("total_weight").asInt() - 25, tally.get("outstanding_weight").asInt());
     assertEquals(List.of(proposalId), run(0, "list", "--open").findValuesAsText("proposal_id"));
-    run(1, "withdraw", proposalId, "--member-key", cluster.getMemberKeyFile(1));
+    run(2, "withdraw", proposalId, "--member-key", cluster.getMemberKeyFile(1));
     assertEquals(
         "withdrawn",
         run(0, "withdraw", proposalId, "--member-key", cluster.getMemberKeyFile(0))

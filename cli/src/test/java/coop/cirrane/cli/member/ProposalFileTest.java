@@ -14,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +25,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ProposalFileTest {
   @TempDir private Path directory;
 
-  private CommandResult signFile(String name, String content) throws IOException {
+  private CommandResult signFile(String name, String content, String... options)
+      throws IOException {
     Path genesisFile = directory.resolve("genesis.json");
     Path keyFile = directory.resolve("member.key");
     Json.writeFile(genesisFile, TestNetwork.createNative(1, 1, 1, 1).genesis());
@@ -39,7 +42,128 @@ class ProposalFileTest {
         "--file",
         Files.writeString(directory.resolve(name), content),
         "--output",
-        directory.resolve("signed.jsonl"));
+        directory.resolve("signed.jsonl"),
+        List.of(options));
+  }
+
+  private CommandResult signObject(String key, String value, String... options) throws IOException {
+    return signFile(
+        "a.jsonl",
+        Json.MAPPER.writeValueAsString(Map.of("type", "dispatch_rule", "key", key, "value", value)),
+        options);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "8.71686E+17",
+        "8,71686E+17",
+        "871686000012345000",
+        "12345678.0",
+        "#N/A",
+        "#REF!",
+        "=A1",
+        "Zu\u0308rich",
+        "peak\u200Bprice",
+        "peak\u00A0price",
+        "\u201Cpeak\u201D"
+      })
+  void refusesAnAlteredKeyInATableUnlessItIsLiteral(String key) throws IOException {
+    String table = "type;key;value\ndispatch_rule;" + key + ";0,5\n";
+    signFile("a.csv", table).assertBadInput("line 2: key");
+    Files.delete(directory.resolve("member.key"));
+    assertEquals(key, signFile("a.csv", table, "--literal").getJson().at("/0/key").asText());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"peak ", " peak", "peak\t", "8.71686E+17", "#N/A"})
+  void refusesAnAlteredKeyInJsonAndAsAnOption(String key) throws IOException {
+    signObject(key, "summer").assertBadInput("line 1: key");
+    CommandResult.runCommand(
+            List.of("sign", "--genesis", directory.resolve("genesis.json")),
+            List.of(
+                "--member-key",
+                directory.resolve("member.key"),
+                "--output",
+                directory.resolve("b.jsonl")),
+            List.of("--type", "dispatch_rule", "--key", key, "--value", "1"))
+        .assertBadInput("--literal");
+  }
+
+  @Test
+  void readsKeysThatOnlyResembleAlteredOnes() throws IOException {
+    List<String> keys =
+        List.of(
+            "871686000012345678",
+            "871686000012345000",
+            "1.0",
+            "#12",
+            "Z\u00FCrich",
+            "l'est",
+            "a b");
+    String table =
+        keys.stream()
+            .map(key -> "dispatch_rule;" + key + ";1\n")
+            .collect(Collectors.joining("", "type;key;value\n", ""));
+    assertEquals(keys, signFile("a.csv", table).getJson().findValuesAsText("key"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\u201CAUTO\u201D",
+        "\u201Esummer\u201C",
+        "\u00ABsummer\u00BB",
+        "\u2018summer\u2019",
+        "'summer'"
+      })
+  void refusesQuotesThatAreNotJsons(String cell) throws IOException {
+    signFile("a.csv", "type;key;value\ndispatch_rule;a;" + cell + "\n")
+        .assertBadInput("straight double quotes");
+  }
+
+  @Test
+  void refusesAnErrorCodeAsARationale() throws IOException {
+    signFile("a.csv", "type;key;value;rationale\ndispatch_rule;a;1;#REF!\n")
+        .assertBadInput("line 2: rationale");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "0,16",
+        "0.16",
+        "15",
+        "TRUE",
+        "null",
+        "",
+        "{\"max\": 5}",
+        "1.234,50",
+        "12%",
+        "#N/A"
+      })
+  void refusesAConvertedCellAsAJsonStringUnlessItIsLiteral(String cell) throws IOException {
+    signObject("a", cell).assertBadInput("looks like a converted cell");
+    Files.delete(directory.resolve("member.key"));
+    assertEquals(
+        Json.MAPPER.writeValueAsString(cell),
+        signObject("a", cell, "--literal").getJson().at("/0/value").asText());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"AUTO", "2027-04-01", "007", "15 kWh", "10.0.0.1"})
+  void readsAJsonStringThatIsNoOtherValueAndIgnoresEmptyFields(String text) throws IOException {
+    signFile(
+            "a.json",
+            "[{\"type\": \"dispatch_rule\", \"key\": \"a\", \"value\": \"%s\", \"effective\": \"\", \"expected_version\": \"\"}]"
+                .formatted(text))
+        .assertExitCode(0);
+  }
+
+  @Test
+  void refusesATableFromADeviceByName() throws IOException {
+    Files.createSymbolicLink(directory.resolve("a.csv"), Path.of("/dev/null"));
+    signFile("a.csv", "").assertBadInput("is a pipe or a device");
   }
 
   @ParameterizedTest

@@ -1,0 +1,23 @@
+# The order of votes cancelled a scheduled price
+
+**Found by** a model-run test that followed the manual as a new member. An April price and then a July price were proposed, as documented. July reached its threshold first.
+Both passed, April's higher version cancelled July's, and no command had warned.
+
+**Cause.** Versions follow the order of the outcomes, and the checks before a submission read only passed versions.
+
+| Option | Result |
+| --- | --- |
+| Order a key's versions by their openings | It changes execution, and lets an open proposal block its key for 30 days. |
+| Sign an expected version unasked | The member would sign what it did not write, and a rejected April would supersede July. |
+| Warn | A script does not read it. |
+| **Refuse, and name the ways to state the intent** | Chosen. |
+
+**Fix.** `propose`, its dry run and `submit` list the open proposals of their keys. If one of the two has a future effective time, they refuse, unless expected versions
+exclude the reverse order: this proposal expects the version after all open ones, or the open one cannot pass after it. `--any-order` overrides that, so no member can
+block another's key. A repeated `submit` accepts what is open or decided.
+
+**Cost.** One more compared read, beside that of the schedules, for at most 7 s. Without an answer the command warns and submits, since a submission needs no quorum.
+
+**What remains.** A proposal that a node has received and no block has opened is not seen, and the API and the Java client do not check.
+
+**Test.** `OpenSchedulesTest`, whose four cases of the order failed before.
