@@ -2,6 +2,7 @@ package coop.cirrane.core.epoch;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import coop.cirrane.core.Limits;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,14 +44,16 @@ public final class Snapshot implements Encodable {
   private final long epoch;
   private final List<MemberInfo> members;
   private final List<NodeInfo> nodes;
-  private final Map<String, MemberInfo> membersById = new HashMap<>();
-  private final Map<String, Integer> nodeIndexesById = new HashMap<>();
+  private final Map<String, MemberInfo> membersById;
+  private final Map<String, Integer> nodeIndexesById;
   private final VoterTable voterTable;
-  private final Map<Integer, Integer> nodeIndexesByVoterNumber = new HashMap<>();
+  private final Map<Integer, Integer> nodeIndexesByVoterNumber;
   private final int[] weights;
   private final BlsKeyTable blsKeys;
   private final long totalWeight;
-  private final Digest hash;
+
+  /** A block with many governance changes creates a snapshot for each, and hashes none. */
+  private final Supplier<Digest> hash = Suppliers.memoize(() -> Domain.SNAPSHOT.hash(this));
 
   /** Creates a snapshot of the latest rules version, with the default charter. */
   public Snapshot(long epoch, Collection<MemberInfo> members, Collection<NodeInfo> nodes) {
@@ -115,8 +119,31 @@ public final class Snapshot implements Encodable {
     weights = this.nodes.stream().mapToInt(NodeInfo::weight).toArray();
     blsKeys = new BlsKeyTable(Lists.transform(this.nodes, NodeInfo::blsKey));
     totalWeight = Arrays.stream(weights).asLongStream().sum();
+    membersById = new HashMap<>();
+    nodeIndexesById = new HashMap<>();
+    nodeIndexesByVoterNumber = new HashMap<>();
     buildIndexes();
-    hash = Domain.SNAPSHOT.hash(this);
+  }
+
+  /**
+   * Shares all that weights do not affect with {@code base}. Requires that {@code nodes} differ
+   * from its nodes only in their weights, and have their order.
+   */
+  Snapshot(Snapshot base, long epoch, List<NodeInfo> nodes) {
+    checkArgument(epoch >= 0, "epoch must be >= 0, got %s", epoch);
+    this.epoch = epoch;
+    this.nodes = ImmutableList.copyOf(nodes);
+    rulesVersion = base.rulesVersion;
+    charter = base.charter;
+    members = base.members;
+    voterTable = base.voterTable;
+    membersById = base.membersById;
+    nodeIndexesById = base.nodeIndexesById;
+    nodeIndexesByVoterNumber = base.nodeIndexesByVoterNumber;
+    blsKeys = base.blsKeys;
+    weights = this.nodes.stream().mapToInt(NodeInfo::weight).toArray();
+    totalWeight = Arrays.stream(weights).asLongStream().sum();
+    this.nodes.forEach(this::checkWeight);
   }
 
   public static Snapshot createVersion1(
@@ -149,13 +176,17 @@ public final class Snapshot implements Encodable {
           keys.add(node.blsKey()) && keys.add(node.ed25519Key()) && keys.add(node.tlsKeyHash()),
           "node %s has a duplicate key",
           nodeId);
-      checkArgument(
-          3L * node.weight() < totalWeight,
-          "node %s must hold less than a third of the total weight %s, got %s",
-          nodeId,
-          totalWeight,
-          node.weight());
+      checkWeight(node);
     }
+  }
+
+  private void checkWeight(NodeInfo node) {
+    checkArgument(
+        3L * node.weight() < totalWeight,
+        "node %s must hold less than a third of the total weight %s, got %s",
+        node.nodeId(),
+        totalWeight,
+        node.weight());
   }
 
   public static Snapshot read(ByteReader reader) {
@@ -219,7 +250,7 @@ public final class Snapshot implements Encodable {
   }
 
   public Digest hash() {
-    return hash;
+    return hash.get();
   }
 
   public List<MemberInfo> members() {
@@ -283,11 +314,11 @@ public final class Snapshot implements Encodable {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Snapshot snapshot && hash.equals(snapshot.hash);
+    return other instanceof Snapshot snapshot && hash().equals(snapshot.hash());
   }
 
   @Override
   public int hashCode() {
-    return hash.hashCode();
+    return hash().hashCode();
   }
 }

@@ -1,7 +1,9 @@
 package coop.cirrane.core.epoch;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -18,11 +20,14 @@ public final class SnapshotDraft {
   private final Map<String, Integer> voterNumbersById = new HashMap<>();
 
   private final SortedSet<String> admittedIds = new TreeSet<>();
+  private final Snapshot base;
+  private boolean hasOnlyWeightChanges = true;
   private int nextVoterNumber;
   private int rulesVersion;
   private Optional<Quotas> quotas;
 
   public SnapshotDraft(Snapshot base) {
+    this.base = base;
     base.members().forEach(member -> members.put(member.memberId(), member));
     base.nodes().forEach(node -> nodes.put(node.nodeId(), node));
     base.charter()
@@ -53,6 +58,7 @@ public final class SnapshotDraft {
 
   /** Throws {@link IllegalArgumentException} for an unknown ID or a value out of range. */
   public void applyChange(SnapshotChange change) {
+    hasOnlyWeightChanges &= change instanceof SnapshotChange.SetWeight;
     switch (change) {
       case SnapshotChange.SetRulesVersion(int nextVersion) -> {
         checkArgument(
@@ -100,6 +106,12 @@ public final class SnapshotDraft {
   public Snapshot toSnapshot(long epoch) {
     checkArgument(types.isEmpty() == quotas.isEmpty(), "a charter needs both types and quotas");
     closeEpoch();
+    if (hasOnlyWeightChanges) {
+      return new Snapshot(
+          base,
+          epoch,
+          Lists.transform(base.nodes(), node -> requireNonNull(nodes.get(node.nodeId()))));
+    }
     VoterTable voterTable =
         rulesVersion >= RulesVersion.FOURTH
             ? new VoterTable(

@@ -5,10 +5,10 @@ import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.KeyChange;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -31,7 +31,7 @@ public final class Dominance {
     if (changes.stream().noneMatch(Dominance::mayChangeWeights)) {
       return memberIds;
     }
-    Map<String, Holding> holdingsByNodeId = new TreeMap<>();
+    Map<String, Holding> holdingsByNodeId = HashMap.newHashMap(base.nodeCount());
     base.nodes()
         .forEach(
             node ->
@@ -72,7 +72,7 @@ public final class Dominance {
   }
 
   private static List<String> listDominantMembers(Collection<Holding> holdings) {
-    Map<String, Long> weightsByMemberId = new TreeMap<>();
+    Map<String, Long> weightsByMemberId = new HashMap<>();
     holdings.forEach(
         holding -> weightsByMemberId.merge(holding.memberId, holding.weight, Long::sum));
     long totalWeight = sumWeights(holdings);

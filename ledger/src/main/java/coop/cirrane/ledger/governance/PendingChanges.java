@@ -69,7 +69,11 @@ public final class PendingChanges {
           Governance.applyChanges(getSnapshot(), keyChanges, current.rulesVersion(), scheme);
       checkCapacity(result.edits().size());
       // Voter numbers depend on all edits of the epoch together, so getSnapshot assigns them.
-      snapshot = result.snapshot().rulesVersion() < RulesVersion.FOURTH ? result.snapshot() : null;
+      snapshot =
+          result.snapshot().rulesVersion() < RulesVersion.FOURTH
+                  || result.edits().stream().allMatch(SnapshotChange.SetWeight.class::isInstance)
+              ? result.snapshot()
+              : null;
       changes.addAll(result.edits());
       return Optional.empty();
     } catch (IllegalArgumentException e) {
