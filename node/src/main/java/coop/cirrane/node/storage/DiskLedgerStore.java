@@ -442,8 +442,18 @@ public final class DiskLedgerStore implements LedgerStore {
 
   /** Returns a block that has been taken out of the log. It may be of another chain. */
   Optional<ArchivedBlock> findOrphanedBlock(long height) {
-    return Optional.ofNullable(log.getOrphans().readRecord(height))
-        .map(record -> ByteReader.decode(record, ArchivedBlock::read));
+    return decodeScannedRecord(log.getOrphans().readRecord(height), height);
+  }
+
+  /** A scan can find a proposal's imitation of a record. Returns empty unless it is a block. */
+  static Optional<ArchivedBlock> decodeScannedRecord(byte @Nullable [] record, long height) {
+    try {
+      return Optional.ofNullable(record)
+          .map(bytes -> ByteReader.decode(bytes, ArchivedBlock::read))
+          .filter(archived -> archived.height() == height);
+    } catch (IllegalArgumentException _) {
+      return Optional.empty();
+    }
   }
 
   @Override

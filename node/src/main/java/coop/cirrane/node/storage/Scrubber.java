@@ -1,7 +1,6 @@
 package coop.cirrane.node.storage;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.node.storage.segment.SegmentContents;
 import coop.cirrane.node.storage.segment.SegmentFile;
@@ -20,6 +19,7 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -244,9 +244,26 @@ final class Scrubber {
         .count();
   }
 
+  /** Without {@code child}, any block of {@code height} passes. */
+  private static boolean isParent(
+      byte @Nullable [] record, long height, Optional<ArchivedBlock> child) {
+    return DiskLedgerStore.decodeScannedRecord(record, height)
+        .filter(
+            archived ->
+                child.isEmpty()
+                    || child.get().header().parentHash().equals(archived.block().hash()))
+        .isPresent();
+  }
+
   private NavigableMap<Long, byte[]> fetchMissingBlocks(
       SegmentContents contents, long firstHeight, long endHeight) throws IOException {
     NavigableMap<Long, byte[]> fetched = new TreeMap<>();
+    // The scan can have found any later record inside a damaged one.
+    long firstMissingHeight =
+        LongStream.range(firstHeight, endHeight)
+            .filter(height -> !contents.hasRecord(height))
+            .findFirst()
+            .orElse(endHeight);
     long byteCount = 0;
     long height = endHeight - 1;
     while (height >= firstHeight
@@ -258,9 +275,8 @@ final class Scrubber {
           && !contents.hasRecord(height - missingCount)) {
         missingCount++;
       }
-      if (missingCount == 0) {
-        height--;
-        continue;
+      if (missingCount == 0 && height < firstMissingHeight) {
+        break;
       }
       byte[] childRecord =
           fetched.containsKey(height + 1)
@@ -269,19 +285,23 @@ final class Scrubber {
       Optional<ArchivedBlock> child =
           childRecord == null
               ? store.findArchivedBlock(height + 1)
-              : Optional.of(ByteReader.decode(childRecord, ArchivedBlock::read));
+              : DiskLedgerStore.decodeScannedRecord(childRecord, height + 1);
+      if (missingCount == 0 && isParent(contents.readRecord(height), height, child)) {
+        height--;
+        continue;
+      }
       Optional<ArchivedBlock> orphaned = fetcher.findOrphanedBlock(height, child);
       List<ArchivedBlock> blocks =
           orphaned.isPresent()
               ? List.of(orphaned.get())
-              : fetcher.fetchBlocks(height, missingCount, child);
+              : fetcher.fetchBlocks(height, Math.max(1, missingCount), child);
       if (blocks.isEmpty()) {
         LOG.error("No peer delivered block {}; it stays unavailable on this node", height);
         // The rest of this run needs that block's hash. Earlier runs do not, and a peer may be
         // unable to prove that block until it has fetched the blocks after them from this node.
-        while (height >= firstHeight && !contents.hasRecord(height)) {
+        do {
           height--;
-        }
+        } while (height >= firstHeight && !contents.hasRecord(height));
       }
       for (ArchivedBlock archived : blocks) {
         byte[] record = archived.encode();

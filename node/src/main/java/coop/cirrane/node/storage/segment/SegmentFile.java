@@ -165,6 +165,10 @@ public final class SegmentFile implements Closeable {
   /**
    * Finds the intact frames without using the footer, and continues after damaged or unreadable
    * ones.
+   *
+   * <p>Members choose some bytes of a payload, and can imitate a frame. So it skips a damaged frame
+   * whose length is confirmed, and drops the results of a search that a later frame contradicts.
+   * Any other frame after a missing one may still be an imitation.
    */
   public Scan scan() throws IOException {
     int[] offsets = new int[MAX_RECORD_COUNT];
@@ -172,20 +176,72 @@ public final class SegmentFile implements Closeable {
     Arrays.fill(offsets, MISSING_OFFSET);
     int count = 0;
     long offset = 0;
+    // The index of the first damaged frame whose end is unknown.
+    int searchStartIndex = MAX_RECORD_COUNT;
     lastFailedOffset = -1;
     while (count < MAX_RECORD_COUNT && offset >= 0) {
       byte[] payload = findPayload(offset, firstHeight + count);
-      if (payload == null) {
-        offset = findNextFrame(offset, firstHeight + count);
-        count = offset < 0 ? count : (int) (readBytes(offset + 8, 8).getLong() - firstHeight);
-      } else {
+      if (payload != null) {
         offsets[count] = (int) offset;
         offset += FRAME_HEADER_BYTES + payload.length;
         endOffsets[count++] = (int) offset;
+        continue;
       }
+      long searchOffset = offset;
+      if (count < searchStartIndex) {
+        searchOffset = skipDamagedFrames(offset, firstHeight + count);
+      }
+      long nextOffset =
+          findNextFrame(searchOffset, firstHeight + Math.min(count, searchStartIndex) + 1);
+      if (nextOffset >= 0) {
+        int nextIndex = (int) (readBytes(nextOffset + 8, 8).getLong() - firstHeight);
+        if (nextOffset > searchOffset) {
+          searchStartIndex = Math.min(count, searchStartIndex);
+        }
+        // Frames are contiguous, so the skipped bytes belong to the height before the next frame.
+        if (nextIndex <= count) {
+          Arrays.fill(offsets, nextIndex - 1, count, MISSING_OFFSET);
+          Arrays.fill(endOffsets, nextIndex - 1, count, 0);
+        }
+        count = nextIndex;
+      }
+      offset = nextOffset;
     }
     return new Scan(
         Arrays.copyOf(offsets, count), Arrays.copyOf(endOffsets, count), lastFailedOffset);
+  }
+
+  /**
+   * Returns the first offset from the frame boundary {@code offset} on that has an intact frame, or
+   * a frame whose length neither the next header nor the end of the frames confirms.
+   */
+  private long skipDamagedFrames(long offset, long height) {
+    long frameOffset = offset;
+    try {
+      for (long frameHeight = height;
+          hasHeader(frameOffset, frameHeight) && findPayload(frameOffset, frameHeight) == null;
+          frameHeight++) {
+        int length = readBytes(frameOffset + 4, 4).getInt();
+        long endOffset = frameOffset + FRAME_HEADER_BYTES + length;
+        if (length < 0 || !(hasHeader(endOffset, frameHeight + 1) || isEndOfFrames(endOffset))) {
+          break;
+        }
+        frameOffset = endOffset;
+      }
+    } catch (IOException _) {
+      // The search records the unreadable pages.
+    }
+    return frameOffset;
+  }
+
+  private boolean hasHeader(long offset, long height) throws IOException {
+    return offset + FRAME_HEADER_BYTES <= file.getLength()
+        && readBytes(offset + 8, 8).getLong() == height;
+  }
+
+  private boolean isEndOfFrames(long offset) throws IOException {
+    int sealedCount = readSealedCount();
+    return offset == file.getLength() - (sealedCount < 0 ? 0 : 4L * sealedCount + 8);
   }
 
   /** Returns the offset of the next intact frame of at least {@code minHeight}, or -1. */
