@@ -245,11 +245,14 @@ public final class RocksDatabase implements AutoCloseable {
     return READ_FAILURE.matcher(String.valueOf(status.getState())).find();
   }
 
-  /** Returns whether the manifest that the file {@code CURRENT} names is missing. */
+  /** Returns whether the file {@code CURRENT} exists, and names no existing manifest. */
   public static boolean lacksManifest(Path directory) throws IOException {
     Path current = directory.resolve("CURRENT");
-    return Files.exists(current)
-        && Files.notExists(directory.resolve(Files.readString(current).strip()));
+    if (!Files.exists(current)) {
+      return false;
+    }
+    String name = Files.readString(current, StandardCharsets.ISO_8859_1).strip();
+    return !name.matches("MANIFEST-[0-9]+") || Files.notExists(directory.resolve(name));
   }
 
   public StateReader getReader(Table table) {
