@@ -11,7 +11,6 @@ import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -43,18 +42,10 @@ public final class ConnectionOptions {
       description = "PEM certificates that an https node is checked against (default: the JDK's).")
   private @Nullable Path caFile;
 
-  @Option(
-      names = "--max-age",
-      paramLabel = "DURATION",
-      description = "Refuse a head that is older, or that far in the future (default: 30s).")
-  private @Nullable Duration maxAge;
+  @Mixin private MaxAgeOption maxAgeOption;
 
-  /** With {@code allowsStale}, only an explicit --max-age bounds a head's age. */
   public Freshness getFreshness(boolean allowsStale) {
-    checkArgument(maxAge == null || maxAge.isPositive(), "--max-age must be > 0");
-    return allowsStale
-        ? new Freshness(Optional.ofNullable(maxAge), true)
-        : Freshness.withMaxAge(Objects.requireNonNullElse(maxAge, Freshness.DEFAULT_MAX_AGE));
+    return maxAgeOption.getFreshness(allowsStale);
   }
 
   public Optional<Path> findCaFile() {

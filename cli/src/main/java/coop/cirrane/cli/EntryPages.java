@@ -48,7 +48,8 @@ public final class EntryPages {
       BiConsumer<ProvenEntry, Epoch> visitor,
       BiPredicate<HeightReader, Long> endsAt) {
     HeightReader reader = client.createReader();
-    Result result = new Result(ClientSession.await(reader.getHead(timeout)), new Provenances());
+    Result result =
+        new Result(ClientSession.await(reader.getHead(query.period(), timeout)), new Provenances());
     Supplier<List<EpochTransition>> transitions =
         Suppliers.memoize(
             () -> ClientSession.await(client.getTransitions(result.head.epoch(), timeout)));

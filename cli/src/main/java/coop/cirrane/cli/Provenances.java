@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.core.api.Provenance;
+import coop.cirrane.core.api.TimeRange;
 import java.net.URI;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
@@ -30,11 +31,41 @@ public final class Provenances {
 
   @CanIgnoreReturnValue
   public static ObjectNode addFields(ObjectNode report, Provenance provenance) {
-    report.put("height", provenance.height());
+    addHeadTime(report.put("height", provenance.height()), provenance.headTimeMs());
     String unproved = provenance.unproved();
     return unproved == null
         ? report.put("proved", true)
         : addUnproved(report, unproved, provenance.reportedBy());
+  }
+
+  /** Adds the time of the head at which {@code report} holds, and its age. */
+  @CanIgnoreReturnValue
+  public static ObjectNode addHeadTime(ObjectNode report, long headTimeMs) {
+    return report
+        .put("head_time", Times.formatTime(headTimeMs))
+        .put("head_age_ms", System.currentTimeMillis() - headTimeMs);
+  }
+
+  /**
+   * Like {@link #addFields(ObjectNode)}, and says whether a bounded period can get more entries.
+   */
+  @CanIgnoreReturnValue
+  public ObjectNode addFields(ObjectNode report, TimeRange period) {
+    if (combined != null && period.untilMs() != Long.MAX_VALUE) {
+      report.put("period_complete", combined.headTimeMs() >= period.untilMs());
+    }
+    return addFields(report);
+  }
+
+  /** Says on stderr that the period can get more entries, if it can. */
+  public void printIncompletePeriod(Output output, TimeRange period) {
+    if (combined != null
+        && period.untilMs() != Long.MAX_VALUE
+        && combined.headTimeMs() < period.untilMs()) {
+      output.printProgress(
+          "cirrane: the period has not ended; the result covers it up to "
+              + Times.formatTime(combined.headTimeMs()));
+    }
   }
 
   /** Says that {@code unproved} rests on the reports of {@code nodeUrls}. */

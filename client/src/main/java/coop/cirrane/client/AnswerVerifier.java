@@ -134,15 +134,6 @@ final class AnswerVerifier {
     return segment;
   }
 
-  Epoch verifyCurrentEpoch(EpochResponse response, long minNumber) {
-    check(
-        response.snapshot().epoch() >= minNumber,
-        "epoch %s is before the verified epoch %s",
-        response.snapshot().epoch(),
-        minNumber);
-    return verifyEpoch(response);
-  }
-
   Epoch verifyNumberedEpoch(EpochResponse response, long number, long knownEpoch) {
     check(
         response.snapshot().epoch() == number

@@ -91,28 +91,39 @@ public final class ChainFeed implements AutoCloseable {
   }
 
   /**
-   * Fails if the node or mirror reports that it is behind, which no proof covers. With {@code
+   * Returns how long ago a node confirmed that this source is current: 0 for a node itself, and its
+   * own report for a mirror. No proof covers that. It fails if the source is behind. With {@code
    * runsBarrier}, a node must also reach a commit quorum.
    */
-  public CompletableFuture<Boolean> checkCurrent(
+  public CompletableFuture<Duration> checkCurrent(
       boolean runsBarrier, long knownEpoch, Duration timeout) {
-    CompletableFuture<Boolean> phaseCheck =
+    CompletableFuture<Duration> phaseCheck =
         requests.execute(
             new Query<>(
                 _ -> new RequestTarget("/v1/health").toGet(),
                 Duration.ZERO,
-                body -> {
-                  String phase = Json.parse(body, JsonNode.class).path("phase").asText();
-                  check(
-                      !LAGGING_PHASES.contains(phase), "it is not current; its phase is %s", phase);
-                  return true;
-                },
+                body -> parseConfirmationAge(Json.parse(body, JsonNode.class)),
                 RefusalRule.SINGLE_ATTEMPT),
             timeout);
     return runsBarrier
         ? phaseCheck.thenCompose(
-            _ -> requestBarrierHead(new RequestTarget("/v1/head"), knownEpoch, timeout))
+            age ->
+                requestBarrierHead(new RequestTarget("/v1/head"), knownEpoch, timeout)
+                    .thenApply(_ -> age))
         : phaseCheck;
+  }
+
+  private static Duration parseConfirmationAge(JsonNode health) {
+    String phase = health.path("phase").asText();
+    check(!LAGGING_PHASES.contains(phase), "it is not current; its phase is %s", phase);
+    if (!phase.equals("mirroring")) {
+      return Duration.ZERO;
+    }
+    JsonNode ageMs = health.path("confirmation_age_ms");
+    check(
+        ageMs.isInt() && ageMs.intValue() >= 0,
+        "this mirror does not report when a node last confirmed it; upgrade it");
+    return Duration.ofMillis(Math.max(1, ageMs.intValue()));
   }
 
   /**

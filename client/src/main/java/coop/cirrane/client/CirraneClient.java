@@ -28,6 +28,7 @@ import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.block.ReadPoint;
 import coop.cirrane.core.block.SegmentVerifier;
 import coop.cirrane.core.board.InstructionResults;
 import coop.cirrane.core.board.VoteInstruction;
@@ -269,21 +270,21 @@ public final class CirraneClient implements AutoCloseable {
    * stale heads, it is never older than one that the context had verified.
    */
   public CompletableFuture<HeadResponse> getHead(Duration timeout) {
-
-    Freshness freshness = context.getFreshness();
-    long minLedgerSize = freshness.allowsStale() ? 0 : context.getVerifiedLedgerSize();
-    return pollHead(
-        () -> freshness.addParameters(createTarget("/v1/head")),
-        response -> freshness.checkResponse(answers.verifyHead(response, minLedgerSize)),
-        timeout);
+    return getHead(TimeRange.ALL, timeout);
   }
 
-  /** Like {@link #getHead}, for a head of any age after a read barrier. */
-  CompletableFuture<HeadResponse> getBarrierHead(Duration timeout) {
-    long minLedgerSize = context.getVerifiedLedgerSize();
-    // Pages carry this head's transitions, which must start in the epoch known at the call.
-    RequestTarget target = createTarget("/v1/head");
-    return pollHead(() -> target, response -> answers.verifyHead(response, minLedgerSize), timeout);
+  /**
+   * Like {@link #getHead(Duration)}, and not before the end of {@code period}, if that has passed.
+   * Every read of the present that is no proved value starts here.
+   */
+  CompletableFuture<HeadResponse> getHead(TimeRange period, Duration timeout) {
+    Freshness freshness = context.getFreshness();
+    long minLedgerSize = freshness.allowsStale() ? 0 : context.getVerifiedLedgerSize();
+    long minTimeMs = freshness.getMinHeadTimeMs(period);
+    return pollHead(
+        () -> freshness.addParameters(createTarget("/v1/head"), minTimeMs),
+        response -> freshness.checkResponse(answers.verifyHead(response, minLedgerSize), minTimeMs),
+        timeout);
   }
 
   /**
@@ -374,7 +375,12 @@ public final class CirraneClient implements AutoCloseable {
         && headRefresh.isDone()
         && System.nanoTime() - headRefreshTimeNs >= MIN_HEAD_INTERVAL_NS) {
       headRefreshTimeNs = System.nanoTime();
-      headRefresh = getBarrierHead(timeout);
+      long minLedgerSize = context.getVerifiedLedgerSize();
+      headRefresh =
+          pollHead(
+              () -> createTarget("/v1/head"),
+              response -> answers.verifyHead(response, minLedgerSize),
+              timeout);
     }
   }
 
@@ -407,16 +413,18 @@ public final class CirraneClient implements AutoCloseable {
         selectRefusalRule(second.ledgerSize() <= context.getVerifiedLedgerSize()));
   }
 
+  /** Returns the epoch of the block after the head that {@link #getHead} returns. */
   public CompletableFuture<Epoch> getCurrentEpoch(Duration timeout) {
-    long minNumber = context.getKnownEpoch();
-    return requests.pollNewest(
-        createQuery(
-            createTarget("/v1/epochs/current"),
-            EpochResponse.class,
-            response -> answers.verifyCurrentEpoch(response, minNumber),
-            RefusalRule.REJECT),
-        Comparator.comparingLong(Epoch::number),
-        timeout);
+    Supplier<Duration> remainingTime = context.getClock().startCountdown(timeout);
+    return unwrapFailure(
+        getHead(timeout).thenCompose(head -> getEpochAfter(head, remainingTime.get())));
+  }
+
+  /** Returns the epoch of the block after a verified head, or a later one that is verified. */
+  public CompletableFuture<Epoch> getEpochAfter(HeadResponse response, Duration timeout) {
+    Head head = response.head();
+    long number = head == null ? 0 : ReadPoint.create(head.header()).epoch();
+    return getEpoch(Math.max(number, getKnownEpoch()), timeout);
   }
 
   public CompletableFuture<Epoch> getEpoch(long number, Duration timeout) {
@@ -639,7 +647,7 @@ public final class CirraneClient implements AutoCloseable {
 
   /** Returns the reads of what awaits a member, and of notifications. */
   public PendingReads createPendingReads() {
-    return new PendingReads(this, requests, context.getVerifier().genesis().ledgerId());
+    return new PendingReads(this, context, requests);
   }
 
   private CompletableFuture<MemberKeys> fetchMemberKeys(long epoch, Duration timeout) {

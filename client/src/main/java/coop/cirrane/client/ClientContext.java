@@ -50,6 +50,7 @@ public final class ClientContext implements AutoCloseable {
   private final NameResolver resolver = new NameResolver(InetAddress::getAllByName);
   private final AtomicLong verifiedHeight = new AtomicLong();
   private final AtomicLong verifiedLedgerSize = new AtomicLong();
+  private final AtomicLong verifiedOpeningCount = new AtomicLong();
 
   private volatile Freshness freshness = Freshness.DEFAULT;
   private volatile BiConsumer<Digest, URI> deliveryListener = (_, _) -> {};
@@ -140,7 +141,18 @@ public final class ClientContext implements AutoCloseable {
     return verifiedHeight.get();
   }
 
+  /** Returns the greatest number of proposals that a verified head has opened. */
+  long getVerifiedOpeningCount() {
+    return verifiedOpeningCount.get();
+  }
+
   void recordVerifiedHead(Head head) {
+    head.header()
+        .extension()
+        .ifPresent(
+            extension ->
+                verifiedOpeningCount.accumulateAndGet(
+                    extension.firstProposalNumber() + head.header().batchSize(), Math::max));
     verifiedHeight.accumulateAndGet(head.header().height(), Math::max);
     verifiedLedgerSize.accumulateAndGet(head.header().ledgerSize(), Math::max);
   }

@@ -47,8 +47,7 @@ final class EntryFetcher {
             listing -> {
               if (!query.isFiltered() && !query.hasBallots()) {
                 return fetchProvedPage(listing, remainingTime.get())
-                    .thenApply(
-                        page -> createList(query, page, Provenance.createProved(head.height())));
+                    .thenApply(page -> createList(query, page, Provenance.createProved(head)));
               }
               return requests
                   .pollNodes(listing.createQuery(), remainingTime.get())
@@ -59,7 +58,7 @@ final class EntryFetcher {
                               query,
                               agreed.answer(),
                               new Provenance(
-                                  head.height(),
+                                  head,
                                   listing.describeUnproved(agreed.answer()),
                                   agreed.nodes())));
             });

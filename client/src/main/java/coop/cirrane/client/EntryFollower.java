@@ -72,6 +72,6 @@ final class EntryFollower {
         query.isBackward()
             ? page.nextIndex()
             : endIndex < head.ledgerSize() ? Long.valueOf(endIndex) : null;
-    return new EntryList(page.entries(), nextIndex, proof, Provenance.createProved(head.height()));
+    return new EntryList(page.entries(), nextIndex, proof, Provenance.createProved(head));
   }
 }

@@ -5,6 +5,7 @@ import static coop.cirrane.core.receipt.VerificationException.check;
 
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.api.HeadResponse;
+import coop.cirrane.core.api.TimeRange;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import java.time.Duration;
@@ -65,9 +66,42 @@ public record Freshness(Optional<Duration> maxAge, boolean allowsStale) {
     return response;
   }
 
+  /**
+   * Returns the least time of a head that holds all entries of {@code period}, or 0 if the period
+   * has not ended, or if the caller accepts a stale head.
+   */
+  long getMinHeadTimeMs(TimeRange period) {
+    return allowsStale || period.untilMs() > System.currentTimeMillis() ? 0 : period.untilMs();
+  }
+
+  /** Like {@link #checkResponse(HeadResponse)}, for a result of {@link #getMinHeadTimeMs}. */
+  HeadResponse checkResponse(HeadResponse response, long minTimeMs) {
+    Head head = checkResponse(response).head();
+    long timeMs = head == null ? 0 : head.header().timestampMs();
+    check(
+        timeMs >= minTimeMs,
+        "the head's time %s precedes the end %s of the period, so it can lack entries of the period",
+        Instant.ofEpochMilli(timeMs),
+        Instant.ofEpochMilli(minTimeMs));
+    return response;
+  }
+
   RequestTarget addParameters(RequestTarget target) {
+    return addParameters(target, 0);
+  }
+
+  /** Makes an idle ledger add a block if its head precedes {@code minTimeMs}. */
+  RequestTarget addParameters(RequestTarget target, long minTimeMs) {
+    Optional<Long> maxAgeMs =
+        minTimeMs == 0
+            ? getMaxAgeMs()
+            : Optional.of(
+                Math.clamp(
+                    System.currentTimeMillis() - minTimeMs,
+                    1,
+                    getMaxAgeMs().orElse(Limits.MAX_JSON_INTEGER)));
     return target
-        .add("max_age_ms", getMaxAgeMs().orElse(null))
+        .add("max_age_ms", maxAgeMs.orElse(null))
         .add("allow_stale", allowsStale ? true : null);
   }
 

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import coop.cirrane.core.api.ApiError;
+import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.DecisionCounts;
 import coop.cirrane.core.api.DryRunResult;
 import coop.cirrane.core.api.EntryList;
+import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.HeadProof;
 import coop.cirrane.core.api.HeadResponse;
 import coop.cirrane.core.api.OpenProposalList;
@@ -16,6 +18,7 @@ import coop.cirrane.core.api.Tally;
 import coop.cirrane.core.api.TallyResponse;
 import coop.cirrane.core.api.TimeRange;
 import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.ReadPoint;
 import coop.cirrane.core.codec.Digest;
@@ -35,8 +38,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the ledger at one height: that of the newest head that any node shows after its read
- * barrier. The first call that needs the height selects it, so the reader reflects every commit
- * before its creation.
+ * barrier, and that satisfies the context's {@link Freshness}. The first call that needs the height
+ * selects it, so the reader reflects every commit before its creation.
  *
  * <p>An answer that a proof does not cover in full comes from all nodes. A proof decides any
  * difference between them, or else the call fails with UNAVAILABLE. So an answer is right if it is
@@ -50,8 +53,8 @@ public final class HeightReader {
   private final Digest ledgerId;
   private @Nullable CompletableFuture<Pin> pin;
 
-  /** {@code entries} is null before the first block. */
-  private record Pin(HeadResponse head, ReadPoint point, @Nullable EntryFetcher entries) {}
+  private record Pin(
+      HeadResponse head, BlockHeader header, ReadPoint point, EntryFetcher entries) {}
 
   HeightReader(CirraneClient client, ClientContext context, RequestExecutor requests) {
     this.client = client;
@@ -63,35 +66,64 @@ public final class HeightReader {
 
   /** Returns the head at which this reader reads. */
   public CompletableFuture<HeadResponse> getHead(Duration timeout) {
-    return readPinned(timeout, (pinned, _) -> CompletableFuture.completedFuture(pinned.head));
+    return getHead(TimeRange.ALL, timeout);
+  }
+
+  /** If this call selects the head and {@code period} has ended, the head covers all of it. */
+  public CompletableFuture<HeadResponse> getHead(TimeRange period, Duration timeout) {
+    return readPinned(
+        period, timeout, (pinned, _) -> CompletableFuture.completedFuture(pinned.head));
   }
 
   private synchronized boolean isPinned() {
     return pin != null && !pin.isCompletedExceptionally();
   }
 
-  private synchronized CompletableFuture<Pin> pinHead(Duration timeout) {
+  private synchronized CompletableFuture<Pin> pinHead(
+      TimeRange period, Supplier<Duration> remainingTime) {
     if (pin == null || pin.isCompletedExceptionally()) {
-      pin = client.getBarrierHead(timeout).thenApply(this::createPin);
+      long knownEpoch = context.getKnownEpoch();
+      pin =
+          client
+              .getHead(period, remainingTime.get())
+              .thenCompose(response -> createPin(response, knownEpoch, remainingTime.get()));
     }
     return pin;
   }
 
-  private Pin createPin(HeadResponse response) {
+  /** Pages carry the head's transitions from {@code knownEpoch}, which a retry has omitted. */
+  private CompletableFuture<Pin> createPin(
+      HeadResponse response, long knownEpoch, Duration timeout) {
     Head head = response.head();
-    return head == null
-        ? new Pin(response, ReadPoint.GENESIS, null)
-        : new Pin(
-            response,
-            ReadPoint.create(head.header()),
-            new EntryFetcher(requests, ledgerId, new HeadProof(head, response.transitions())));
+    if (head == null) {
+      throw new ApiException(
+          ErrorCode.UNAVAILABLE, "the nodes report no block, and no signature proves that");
+    }
+    BlockHeader header = head.header();
+    return (response.transitions().size() >= header.epoch() - knownEpoch
+            ? CompletableFuture.completedFuture(response.transitions())
+            : client.getTransitions(knownEpoch, header.epoch(), timeout))
+        .thenApply(
+            transitions ->
+                new Pin(
+                    HeadResponse.create(head, transitions),
+                    header,
+                    ReadPoint.create(header),
+                    new EntryFetcher(requests, ledgerId, new HeadProof(head, transitions))));
   }
 
   private <T> CompletableFuture<T> readPinned(
       Duration timeout, BiFunction<Pin, Supplier<Duration>, CompletableFuture<T>> read) {
+    return readPinned(TimeRange.ALL, timeout, read);
+  }
+
+  private <T> CompletableFuture<T> readPinned(
+      TimeRange period,
+      Duration timeout,
+      BiFunction<Pin, Supplier<Duration>, CompletableFuture<T>> read) {
     Supplier<Duration> remainingTime = context.getClock().startCountdown(timeout);
     return CirraneClient.unwrapFailure(
-        pinHead(timeout).thenCompose(pinned -> read.apply(pinned, remainingTime)));
+        pinHead(period, remainingTime).thenCompose(pinned -> read.apply(pinned, remainingTime)));
   }
 
   /**
@@ -101,7 +133,9 @@ public final class HeightReader {
   public CompletableFuture<EntryList> listEntries(EntryQuery query, Duration timeout) {
     if (isPinned() || !query.isPlain() || query.fromIndex() == EntryQuery.END_INDEX) {
       return readPinned(
-          timeout, (pinned, remainingTime) -> readEntries(pinned, query, remainingTime));
+          query.period(),
+          timeout,
+          (pinned, remainingTime) -> readEntries(pinned, query, remainingTime));
     }
     Supplier<Duration> remainingTime = context.getClock().startCountdown(timeout);
     EntryFollower follower = new EntryFollower(requests, context);
@@ -143,15 +177,11 @@ public final class HeightReader {
                         page.entries(),
                         null,
                         page.proof(),
-                        Provenance.createProved(pinned.point.height()))));
+                        Provenance.createProved(pinned.header))));
   }
 
   private CompletableFuture<EntryList> readEntries(
       Pin pinned, EntryQuery query, Supplier<Duration> remainingTime) {
-    if (pinned.entries == null) {
-      return CompletableFuture.completedFuture(
-          new EntryList(List.of(), null, null, Provenance.createProved(0)));
-    }
     return pinned
         .entries
         .readPage(query, proposalId -> getTally(proposalId, remainingTime.get()), remainingTime)
@@ -215,7 +245,7 @@ public final class HeightReader {
                                 new ReportedCounts(
                                     counts,
                                     new Provenance(
-                                        height,
+                                        pinned.header,
                                         "the counts from ledger index "
                                             + fromIndex
                                             + " on, and the late ballots",
@@ -252,13 +282,14 @@ public final class HeightReader {
               .thenCompose(
                   new TallyArbiter(point, height -> fetchBlock(pinned, height, remainingTime))
                       ::resolveReplies)
-              .thenApply(agreed -> addProvenance(agreed.answer(), agreed.nodes()));
+              .thenApply(agreed -> addProvenance(agreed.answer(), pinned.header, agreed.nodes()));
         });
   }
 
-  private static TallyResponse addProvenance(TallyResponse answer, List<URI> nodes) {
+  private static TallyResponse addProvenance(
+      TallyResponse answer, BlockHeader head, List<URI> nodes) {
     Provenance provenance =
-        new Provenance(answer.height(), TallyArbiter.describeUnproved(answer.tally()), nodes);
+        new Provenance(head, TallyArbiter.describeUnproved(answer.tally()), nodes);
     return new TallyResponse(
         answer.tally().withProvenance(provenance),
         answer.receipt(),
@@ -315,7 +346,7 @@ public final class HeightReader {
                           agreed.answer().next(),
                           height,
                           new Provenance(
-                              height, "which signed proposals are open", agreed.nodes())));
+                              pinned.header, "which signed proposals are open", agreed.nodes())));
         });
   }
 
@@ -346,7 +377,7 @@ public final class HeightReader {
                             .answer()
                             .withProvenance(
                                 new Provenance(
-                                    pinned.point.height(),
+                                    pinned.header,
                                     "the forecast, except for its weights",
                                     agreed.nodes()))));
   }

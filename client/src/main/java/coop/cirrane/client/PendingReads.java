@@ -1,11 +1,11 @@
 package coop.cirrane.client;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static coop.cirrane.core.receipt.VerificationException.check;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.api.AwaitingList;
 import coop.cirrane.core.api.Notification;
@@ -15,19 +15,12 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.crypto.NativeSignatureScheme;
-import java.net.URI;
 import java.time.Duration;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,20 +30,26 @@ import org.jspecify.annotations.Nullable;
 public final class PendingReads {
   private final CirraneClient client;
   private final RequestExecutor requests;
+  private final ClientContext context;
   private final Digest ledgerId;
+
+  /** Runs from the first of consecutive pages of notifications with {@code has_more}. */
+  private @Nullable Supplier<Duration> remainingBacklogTime;
 
   /** A list, with the nodes that gave all of its proposals. */
   public record ReportedList(AwaitingList list, Provenance provenance) {}
 
-  PendingReads(CirraneClient client, RequestExecutor requests, Digest ledgerId) {
+  PendingReads(CirraneClient client, ClientContext context, RequestExecutor requests) {
     this.client = client;
+    this.context = context;
     this.requests = requests;
-    this.ledgerId = ledgerId;
+    ledgerId = context.getVerifier().genesis().ledgerId();
   }
 
   /**
-   * Asks all nodes, and returns every proposal that any of them lists, so that no node can hide
-   * one. Each honest answer follows a read barrier. {@code fromNumber} is 0 or a {@code nextFrom}.
+   * Asks all nodes, and returns the first {@code limit} proposals of each, so that no node can hide
+   * one. Each honest answer reflects a head that satisfies the context's {@link Freshness}. {@code
+   * fromNumber} is 0 or a {@code nextFrom}. A list is shorter if a later page is unavailable.
    */
   public CompletableFuture<ReportedList> listAwaiting(
       String memberId,
@@ -60,70 +59,36 @@ public final class PendingReads {
       int limit,
       Duration timeout) {
     Limits.checkIdentifier("member_id", memberId);
-    RequestTarget target =
-        new RequestTarget("/v1/members/" + memberId + "/awaiting")
-            .add("from", fromNumber)
-            .add("limit", limit)
-            .add("type", type)
-            .add("key_prefix", keyPrefix);
-    Query<AwaitingList> query =
-        createQuery(
-            target,
-            AwaitingList.class,
-            list -> {
-              check(
-                  list.nextFrom() == null
-                      || (list.nextFrom() > fromNumber && !list.proposals().isEmpty()),
-                  "next_from does not advance");
-              check(
-                  list.proposals().size() <= limit
-                      && list.proposals().stream().allMatch(item -> item.number() >= fromNumber),
-                  "the proposals are not those of the page");
-              return Lists.transform(
-                  list.proposals(), item -> checkId(item.proposal(), item.proposalId()));
-            },
-            timeout);
-    return requests
-        .pollNodes(query, timeout)
-        .thenApply(replies -> mergeLists(replies, fromNumber, limit));
-  }
-
-  /** The page ends where the first node's page ends, or after {@code limit} proposals. */
-  private static ReportedList mergeLists(
-      Replies<AwaitingList> replies, long fromNumber, int limit) {
-    Collection<AwaitingList> lists = replies.answersByNode().values();
-    if (lists.isEmpty()) {
-      throw replies.createRefusal();
-    }
-    Map<Digest, AwaitingList.Item> itemsById = new LinkedHashMap<>();
-    lists.stream()
-        .flatMap(list -> list.proposals().stream())
-        .sorted(Comparator.comparingLong(AwaitingList.Item::number))
-        .forEach(item -> itemsById.putIfAbsent(item.proposalId(), item));
-    // No proof covers a number, so several proposals can claim fromNumber. They share a page.
-    Stream<Long> excessNumbers =
-        itemsById.values().stream()
-            .skip(limit)
-            .map(item -> Math.max(item.number(), fromNumber + 1));
-    Long nextFrom =
-        Stream.concat(lists.stream().map(AwaitingList::nextFrom), excessNumbers)
-            .filter(Objects::nonNull)
-            .min(Comparator.naturalOrder())
-            .orElse(null);
-    itemsById.values().removeIf(item -> nextFrom != null && item.number() >= nextFrom);
-    Set<URI> nodes =
-        Maps.filterValues(
-                replies.answersByNode(),
-                list ->
-                    list.proposals().stream()
-                        .map(AwaitingList.Item::proposalId)
-                        .collect(Collectors.toSet())
-                        .containsAll(itemsById.keySet()))
-            .keySet();
-    long height = lists.stream().mapToLong(AwaitingList::height).min().orElseThrow();
-    return new ReportedList(
-        new AwaitingList(List.copyOf(itemsById.values()), nextFrom, null, height),
-        new Provenance(height, "which signed proposals await the member", List.copyOf(nodes)));
+    checkArgument(limit >= 1, "limit must be >= 1, got %s", limit);
+    Supplier<Duration> remainingTime = context.getClock().startCountdown(timeout);
+    AwaitingListing.QueryFactory queries =
+        (firstNumber, pageSize, checkPage) ->
+            createQuery(
+                new RequestTarget("/v1/members/" + memberId + "/awaiting")
+                    .add("from", firstNumber)
+                    .add("limit", pageSize)
+                    .add("type", type)
+                    .add("key_prefix", keyPrefix),
+                AwaitingList.class,
+                page -> {
+                  checkPage.accept(page);
+                  return Lists.transform(
+                      page.proposals(), item -> checkId(item.proposal(), item.proposalId()));
+                },
+                remainingTime.get());
+    return CirraneClient.unwrapFailure(
+        client
+            .createReader()
+            .getHead(timeout)
+            .thenCompose(
+                response ->
+                    new AwaitingListing(
+                            requests,
+                            queries,
+                            requireNonNull(response.head()).header(),
+                            fromNumber,
+                            limit)
+                        .readList(remainingTime)));
   }
 
   /** Returns the present. The deadlines that are already near follow it. */
@@ -137,7 +102,11 @@ public final class PendingReads {
         timeout);
   }
 
-  /** The selection has at most one type. */
+  /**
+   * The selection has at most one type. A node is left if its page makes no progress, if it ends
+   * before the openings of a verified head, or if it has claimed a backlog for half of {@code
+   * timeout} in the calls of this object.
+   */
   public CompletableFuture<Notification.Page> listNotifications(
       Notification.Selection selection, NotificationCursor after, Duration timeout) {
     RequestTarget target =
@@ -149,24 +118,51 @@ public final class PendingReads {
             .add("key_prefix", selection.keyPrefix())
             .add("deadline_warning_ms", selection.deadlineWarningMs())
             .add("after", after);
+    long minOpeningStep = 2 * context.getVerifiedOpeningCount();
     return requests.execute(
         createQuery(
-            target,
-            Notification.Page.class,
-            page -> {
-              check(
-                  page.nextCursor() != null
-                      && page.notifications().stream()
-                          .allMatch(
-                              item ->
-                                  selection.events().contains(item.event())
-                                      && item.cursor() != null),
-                  "a cursor is missing, or an event is not selected");
-              return Lists.transform(
-                  page.notifications(), item -> checkId(item.proposal(), item.proposalId()));
-            },
-            timeout),
+                target,
+                Notification.Page.class,
+                page -> {
+                  check(
+                      page.nextCursor() != null
+                          && page.notifications().stream()
+                              .allMatch(
+                                  item ->
+                                      selection.events().contains(item.event())
+                                          && item.cursor() != null),
+                      "a cursor is missing, or an event is not selected");
+                  checkProgress(page, after, minOpeningStep);
+                  return Lists.transform(
+                      page.notifications(), item -> checkId(item.proposal(), item.proposalId()));
+                },
+                timeout)
+            .withDemotion(page -> hasLongBacklog(page, timeout)),
         timeout);
+  }
+
+  private static void checkProgress(
+      Notification.Page page, NotificationCursor after, long minOpeningStep) {
+    NotificationCursor next = page.nextCursor();
+    check(
+        next.openingStep() >= after.openingStep() && next.entryIndex() >= after.entryIndex(),
+        "next_cursor %s precedes the cursor %s",
+        next,
+        after);
+    check(!page.hasMore() || !next.equals(after), "next_cursor does not advance");
+    check(
+        page.hasMore() || next.openingStep() >= minOpeningStep,
+        "the notifications end before the openings of a verified head");
+  }
+
+  private synchronized boolean hasLongBacklog(Notification.Page page, Duration timeout) {
+    boolean isExpired = remainingBacklogTime != null && !remainingBacklogTime.get().isPositive();
+    if (!page.hasMore() || isExpired) {
+      remainingBacklogTime = null;
+    } else if (remainingBacklogTime == null) {
+      remainingBacklogTime = context.getClock().startCountdown(timeout.dividedBy(2));
+    }
+    return page.hasMore() && isExpired;
   }
 
   private static SignedProposal checkId(SignedProposal proposal, Digest proposalId) {

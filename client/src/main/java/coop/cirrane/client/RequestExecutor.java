@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,14 +92,27 @@ final class RequestExecutor {
 
   /** Sends {@code query} to all nodes at once. Thread-safe. */
   <T> CompletableFuture<Replies<T>> pollNodes(Query<T> query, Duration timeout) {
+    return pollNodes(_ -> query, query.refusalRule(), timeout);
+  }
+
+  /** Sends each node its own query, all at once. Thread-safe. */
+  <T> CompletableFuture<Replies<T>> pollNodes(
+      Function<URI, Query<T>> createQuery, RefusalRule refusalRule, Duration timeout) {
     NodePoll<T> poll =
         new NodePoll<>(
             eventLoop,
             clock,
             nodeOrder,
             (node, onRead) ->
-                new Attempt<>(context, transport, eventLoop, node, query, Duration.ZERO, onRead),
-            query.refusalRule(),
+                new Attempt<>(
+                    context,
+                    transport,
+                    eventLoop,
+                    node,
+                    createQuery.apply(node),
+                    Duration.ZERO,
+                    onRead),
+            refusalRule,
             recordTimeout(timeout) / 2,
             timeout);
     startUnlessClosed(poll.getResult(), poll::start);
@@ -144,6 +158,11 @@ final class RequestExecutor {
           List.copyOf(closeActions).forEach(Runnable::run);
           transport.close();
         });
+  }
+
+  /** Returns the nodes in the caller's order. Thread-safe. */
+  List<URI> getNodes() {
+    return nodeOrder.getNodes();
   }
 
   /** Thread-safe. */

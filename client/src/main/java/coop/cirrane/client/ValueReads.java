@@ -5,6 +5,7 @@ import static coop.cirrane.core.receipt.VerificationException.check;
 import static java.util.Objects.requireNonNull;
 
 import coop.cirrane.core.api.ApiException;
+import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.KeySchedule;
 import coop.cirrane.core.api.ScheduleProofs;
@@ -21,6 +22,7 @@ import coop.cirrane.core.reads.SavedRead;
 import coop.cirrane.core.reads.ValueReader;
 import coop.cirrane.core.reads.ValueResult;
 import coop.cirrane.core.reads.VerifyingSource;
+import coop.cirrane.core.values.KeyLeaf;
 import coop.cirrane.core.values.ValueKey;
 import coop.cirrane.core.values.ValueProof;
 import coop.cirrane.core.values.ValueQuery;
@@ -137,7 +139,10 @@ public final class ValueReads {
                 () ->
                     HttpTransport.Request.createPost(
                         call.completeTarget(createTarget.get()).toGet().target(), keys, false),
-                body -> TransitionFetch.parseAnswer(body, ScheduleProofs.class).proofs(),
+                body ->
+                    checkScheduleCount(
+                        TransitionFetch.parseAnswer(body, ScheduleProofs.class).proofs(),
+                        keys.size()),
                 requests::execute,
                 attempt ->
                     new KeySchedule.Page(
@@ -146,6 +151,20 @@ public final class ValueReads {
                             .map(attempt.reader::readSchedule)
                             .toList()))
             .thenApply(ProvedRead::answer));
+  }
+
+  private static List<ValueProof> checkScheduleCount(List<ValueProof> proofs, int keyCount) {
+    check(
+        proofs.size() >= keyCount
+            || proofs.stream()
+                    .flatMap(proof -> proof.witness().leaves().stream())
+                    .mapToLong(KeyLeaf::countValueBytes)
+                    .sum()
+                >= ApiLimits.MAX_SCHEDULE_BYTES,
+        "the answer ends after %s of %s keys before it is full",
+        proofs.size(),
+        keyCount);
+    return proofs;
   }
 
   private static RequestTarget createTarget(ValueQuery query) {

@@ -9,6 +9,7 @@ import coop.cirrane.cli.Output;
 import coop.cirrane.client.EntryQuery;
 import coop.cirrane.client.HeightReader;
 import coop.cirrane.client.PendingReads;
+import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.OpenProposalList;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -55,7 +56,8 @@ public final class ListCommand implements Callable<Integer> {
       return pageOptions.printRows(
           "proposals",
           output,
-          (cursor, pageSize) -> {
+          (cursor, remainingCount) -> {
+            int pageSize = Math.min(remainingCount, ApiLimits.MAX_PAGE_SIZE);
             OpenProposalList list =
                 session.call(
                     (_, timeout) ->
@@ -78,12 +80,17 @@ public final class ListCommand implements Callable<Integer> {
     return pageOptions.printRows(
         "proposals",
         output,
-        (number, pageSize) -> {
+        (number, remainingCount) -> {
           PendingReads.ReportedList answer =
               session.call(
                   (_, timeout) ->
                       reads.listAwaiting(
-                          memberId, query.type(), query.keyPrefix(), number, pageSize, timeout));
+                          memberId,
+                          query.type(),
+                          query.keyPrefix(),
+                          number,
+                          remainingCount,
+                          timeout));
           return new PageOptions.Page(
               Lists.transform(
                   answer.list().proposals(),

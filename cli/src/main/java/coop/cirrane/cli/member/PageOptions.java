@@ -52,10 +52,10 @@ final class PageOptions {
       @Nullable Long nextCursor,
       @Nullable Provenance provenance) {}
 
-  /** Reads at most {@code pageSize} items. */
+  /** Reads some of the {@code remainingCount} items that the limit leaves. */
   @FunctionalInterface
   interface PageReader {
-    Page readPage(long cursor, int pageSize);
+    Page readPage(long cursor, int remainingCount);
   }
 
   /** Returns the selected versions of a key, with one more than the limit. */
@@ -88,7 +88,8 @@ final class PageOptions {
     return printRows(
         "entries",
         output,
-        (index, pageSize) -> {
+        (index, remainingCount) -> {
+          int pageSize = Math.min(remainingCount, ApiLimits.MAX_PAGE_SIZE);
           EntryList list =
               session.call(
                   (_, timeout) -> reader.listEntries(query.withRange(index, pageSize), timeout));
@@ -117,7 +118,7 @@ final class PageOptions {
     try {
       int itemCount = 0;
       while (cursor != null && itemCount < limit && rows.size() < MAX_LIMIT) {
-        Page page = reader.readPage(cursor, Math.min(limit - itemCount, ApiLimits.MAX_PAGE_SIZE));
+        Page page = reader.readPage(cursor, limit - itemCount);
         page.rowsByItem().forEach(rows::addAll);
         provenances.addAnswer(page.provenance());
         itemCount += page.rowsByItem().size();
@@ -135,7 +136,8 @@ final class PageOptions {
       }
     }
     output.printResult(
-        provenances.addFields(report.set("next_from", Json.MAPPER.valueToTree(cursor))));
+        provenances.addFields(
+            report.set("next_from", Json.MAPPER.valueToTree(cursor)), periodOptions.toRange()));
     return exitCode;
   }
 }

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.ConnectionOptions;
 import coop.cirrane.cli.OutputFileConverter;
-import coop.cirrane.cli.Times;
+import coop.cirrane.cli.Provenances;
 import coop.cirrane.client.ProvedRead;
 import coop.cirrane.client.ValueReads;
 import coop.cirrane.core.block.Head;
@@ -57,12 +57,9 @@ final class ReadOptions {
 
   /** Says that {@code result} is proved, and at which time. */
   ObjectNode addProof(ObjectNode result, Head head) {
-    long timeMs = head.header().timestampMs();
-    result
-        .put("proved", true)
-        .put("height", head.header().height())
-        .put("head_time", Times.formatTime(timeMs))
-        .put("head_age_ms", System.currentTimeMillis() - timeMs);
+    Provenances.addHeadTime(
+        result.put("proved", true).put("height", head.header().height()),
+        head.header().timestampMs());
     return allowsStale ? result.put("may_be_stale", true) : result;
   }
 }

@@ -54,7 +54,7 @@ final class SubmissionWarnings {
    */
   static void printWarnings(
       ClientSession session, List<Proposal> proposals, boolean mayBeRepeated, Output output) {
-    Supplier<Duration> getTimeout = startCountdown(session, proposals.size());
+    Supplier<Duration> getTimeout = startCountdown(session, proposals);
     List<KeySchedule.Key> keys = Schedules.listKeys(proposals);
     Map<KeySchedule.Key, KeySchedule> schedules = new HashMap<>();
     Optional<Snapshot> snapshot = Optional.empty();
@@ -170,13 +170,20 @@ final class SubmissionWarnings {
 
   /**
    * Returns a supplier of the next request's timeout. The command's timeout applies to each
-   * proposal, and all checks together get half of that.
+   * proposal, and all checks together get half of that, but at most a quarter of the time to the
+   * first deadline that lies ahead.
    */
-  private static Supplier<Duration> startCountdown(ClientSession session, int proposalCount) {
+  private static Supplier<Duration> startCountdown(
+      ClientSession session, List<Proposal> proposals) {
     Duration timePerProposal = session.getRemainingTime().dividedBy(2);
     Duration requestTimeout = Comparators.min(MAX_REQUEST_TIME, timePerProposal);
+    long nowMs = System.currentTimeMillis();
     Supplier<Duration> remainingTime =
-        session.startCountdown(timePerProposal.multipliedBy(proposalCount));
+        session.startCountdown(
+            proposals.stream()
+                .map(proposal -> Duration.ofMillis((proposal.deadlineMs() - nowMs) / 4))
+                .filter(Duration::isPositive)
+                .reduce(timePerProposal.multipliedBy(proposals.size()), Comparators::min));
     return () -> Comparators.min(requestTimeout, remainingTime.get());
   }
 }

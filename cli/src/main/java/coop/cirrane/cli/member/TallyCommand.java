@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.cli.ClientSession;
+import coop.cirrane.cli.CommandException;
 import coop.cirrane.cli.ConnectionOptions;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.Provenances;
+import coop.cirrane.core.api.ApiException;
+import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.Tally;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.json.Json;
@@ -33,7 +36,7 @@ public final class TallyCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Digest proposalId = Digest.parseHex("PROPOSAL_ID", proposalIdText);
     try (ClientSession session = new ClientSession(connection)) {
-      Tally tally = session.call((client, timeout) -> client.getTally(proposalId, timeout));
+      Tally tally = fetchTally(session, proposalId);
       ObjectNode report = Json.MAPPER.valueToTree(tally);
       report.set(
           "votes",
@@ -43,6 +46,24 @@ public final class TallyCommand implements Callable<Integer> {
                   .toList()));
       output.printResult(Provenances.addFields(report, requireNonNull(tally.provenance())));
       return ExitCode.SUCCESS;
+    }
+  }
+
+  /**
+   * No node knows what the others hold, so a proposal that has not opened is unknown, not absent.
+   */
+  private static Tally fetchTally(ClientSession session, Digest proposalId) {
+    try {
+      return session.call((client, timeout) -> client.getTally(proposalId, timeout));
+    } catch (ApiException e) {
+      if (e.getError().code() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+      throw new CommandException(
+          ExitCode.UNAVAILABLE,
+          "the result is unknown: %s; a node that has received the proposal can open it until its deadline, so check the ID, and propose its key again only after that deadline"
+              .formatted(e.getMessage()),
+          e);
     }
   }
 }

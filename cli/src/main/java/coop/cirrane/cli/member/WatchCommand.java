@@ -12,13 +12,14 @@ import coop.cirrane.cli.Output;
 import coop.cirrane.cli.proof.TrustOptions;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.EntryQuery;
+import coop.cirrane.client.PendingReads;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ApiLimits;
-import coop.cirrane.core.api.EntryList;
 import coop.cirrane.core.api.Notification;
 import coop.cirrane.core.api.Notification.Event;
 import coop.cirrane.core.api.NotificationCursor;
 import coop.cirrane.core.api.ProvenEntry;
+import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.json.Json;
 import java.io.IOException;
 import java.time.Duration;
@@ -45,6 +46,8 @@ public final class WatchCommand implements Callable<Integer> {
 
   /** An opening does not end the wait for an entry. */
   private static final Duration NOTIFICATION_POLL_WAIT = Duration.ofMillis(500);
+
+  private static final Duration BACKLOG_POLL_WAIT = Duration.ofMillis(1);
 
   @Mixin private Output output;
   @Mixin private ConnectionOptions connection;
@@ -142,6 +145,9 @@ public final class WatchCommand implements Callable<Integer> {
       ClientSession session, EntryQuery filter, Optional<Notification.Selection> selection) {
     long startTimeNs = System.nanoTime();
     Duration pollWait = selection.isPresent() ? NOTIFICATION_POLL_WAIT : POLL_WAIT;
+    PendingReads reads = session.getClient().createPendingReads();
+    List<ProvenEntry> entries = List.of();
+    boolean hasMoreNotifications = false;
     while (eventCount < maxCount && !output.getStdout().checkError()) {
       Duration wait =
           duration == null
@@ -151,18 +157,19 @@ public final class WatchCommand implements Callable<Integer> {
         break;
       }
       try {
-        EntryList list =
-            ClientSession.await(
-                session
-                    .getClient()
-                    .listEntries(
-                        EntryQuery.forRange(nextIndex, ApiLimits.MAX_PAGE_SIZE),
-                        wait,
-                        session.getTimeout().plus(wait)));
+        if (entries.isEmpty()) {
+          // A backlog of notifications must not wait for an entry, nor delay one.
+          entries = fetchEntries(session, hasMoreNotifications ? BACKLOG_POLL_WAIT : wait);
+        }
         // These are read after the entries and printed before them, so no outcome precedes its
         // opening.
-        selection.ifPresent(selected -> printNotifications(session, filter, selected));
-        for (ProvenEntry item : list.entries()) {
+        hasMoreNotifications =
+            selection.isPresent()
+                && printNotifications(reads, filter, selection.get(), session.getTimeout());
+        if (hasMoreNotifications && entries.stream().anyMatch(this::isOpeningPending)) {
+          continue;
+        }
+        for (ProvenEntry item : entries) {
           nextIndex++;
           if (filter.matches(item)) {
             printEvent(
@@ -170,6 +177,7 @@ public final class WatchCommand implements Callable<Integer> {
                 EntryFormat.listRows(item, filter));
           }
         }
+        entries = List.of();
       } catch (ApiException e) {
         String option =
             cursor == null ? "--from " + nextIndex : "--after " + cursor.withEntryIndex(nextIndex);
@@ -180,26 +188,40 @@ public final class WatchCommand implements Callable<Integer> {
     return ExitCode.SUCCESS;
   }
 
-  private void printNotifications(
-      ClientSession session, EntryQuery filter, Notification.Selection selection) {
-    Notification.Page page;
-    do {
-      page =
-          ClientSession.await(
-              session
-                  .getClient()
-                  .createPendingReads()
-                  .listNotifications(selection, requireNonNull(cursor), session.getTimeout()));
-      for (Notification item : page.notifications()) {
-        cursor = item.cursor();
-        if (filter.matchesProposal(item.proposal().proposal())) {
-          printEvent(
-              Json.toName(item.event()),
-              EntryFormat.listOpenRows(item.proposal(), filter::matchesChange));
-        }
+  private List<ProvenEntry> fetchEntries(ClientSession session, Duration wait) {
+    return ClientSession.await(
+            session
+                .getClient()
+                .listEntries(
+                    EntryQuery.forRange(nextIndex, ApiLimits.MAX_PAGE_SIZE),
+                    wait,
+                    session.getTimeout().plus(wait)))
+        .entries();
+  }
+
+  private boolean isOpeningPending(ProvenEntry item) {
+    return item.entry().content() instanceof Entry.Decision decision
+        && decision
+            .count()
+            .filter(count -> 2 * count.proposalNumber() + 2 > requireNonNull(cursor).openingStep())
+            .isPresent();
+  }
+
+  /** Prints one page, and returns whether its node has more. */
+  private boolean printNotifications(
+      PendingReads reads, EntryQuery filter, Notification.Selection selection, Duration timeout) {
+    Notification.Page page =
+        ClientSession.await(reads.listNotifications(selection, requireNonNull(cursor), timeout));
+    for (Notification item : page.notifications()) {
+      cursor = item.cursor();
+      if (filter.matchesProposal(item.proposal().proposal())) {
+        printEvent(
+            Json.toName(item.event()),
+            EntryFormat.listOpenRows(item.proposal(), filter::matchesChange));
       }
-      cursor = page.nextCursor();
-    } while (page.hasMore() && eventCount < maxCount && !output.getStdout().checkError());
+    }
+    cursor = page.nextCursor();
+    return page.hasMore();
   }
 
   private void printEvent(String event, List<ObjectNode> rows) {

@@ -12,6 +12,7 @@ import coop.cirrane.node.mirror.MirrorLedger;
 import coop.cirrane.node.storage.QueryIndexes;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,8 +23,8 @@ record MirrorReporter(MirrorLedger ledger, Sources sources, QueryIndexes indexes
   private static final String NODE_ID = "mirror";
 
   ClusterStatus collectStatus() {
-
-    boolean isCurrent = isCurrent();
+    Optional<Duration> confirmationAge = findConfirmationAge();
+    boolean isCurrent = confirmationAge.isPresent();
     Epoch epoch = ledger.readState(LedgerState::epoch);
     Optional<ArchiveStatus> archive = ledger.archive().findTierStatus();
     return new ClusterStatus(
@@ -49,16 +50,21 @@ record MirrorReporter(MirrorLedger ledger, Sources sources, QueryIndexes indexes
         null,
         null,
         new MirrorStatus(
-            isCurrent, ledger.archive().getLedgerSize(), getHeadTimeMs(), sources.describe()),
+            isCurrent,
+            ledger.archive().getLedgerSize(),
+            getHeadTimeMs(),
+            confirmationAge.map(Duration::toMillis).orElse(null),
+            sources.describe()),
         archive.orElse(null));
   }
 
-  private boolean isCurrent() {
+  /** Returns the age of a node's confirmation, if this mirror is current. */
+  private Optional<Duration> findConfirmationAge() {
     long dueHeight = sources.getDueHeight();
     long height = ledger.getHeadHeight();
-    return sources.isAnyCurrent()
-        && height >= dueHeight
-        && (dueHeight > 0 || height >= sources.getHeight());
+    return height >= dueHeight && (dueHeight > 0 || height >= sources.getHeight())
+        ? sources.findConfirmationAge()
+        : Optional.empty();
   }
 
   private int countDamagedBlocks() {
@@ -88,7 +94,7 @@ record MirrorReporter(MirrorLedger ledger, Sources sources, QueryIndexes indexes
         registry,
         "current",
         "1 while a source is current and the mirror holds its head, else 0",
-        () -> isCurrent() ? 1 : 0);
+        () -> findConfirmationAge().isPresent() ? 1 : 0);
     addGauge(registry, "height", "The height of the verified head", ledger::getHeadHeight);
     addGauge(registry, "source.height", "The highest valid head of a source", sources::getHeight);
     addGauge(

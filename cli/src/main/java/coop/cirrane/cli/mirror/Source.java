@@ -42,6 +42,12 @@ final class Source implements AutoCloseable {
   private static final Duration RECENT_HEAD_AGE = Duration.ofSeconds(1);
   private static final int PROBES_PER_CURRENCY_CHECK = 5;
 
+  /**
+   * Mirrors pass on the age of a node's confirmation, so that a cycle of them cannot renew it. A
+   * node is asked every 5 s, and each mirror on the path adds about a second.
+   */
+  private static final Duration MAX_CONFIRMATION_AGE = Duration.ofSeconds(20);
+
   /** A replaced source gets no request that could clear its fault. */
   private static final Duration BLOCK_FAULT_LIFETIME = Duration.ofMinutes(1);
 
@@ -73,8 +79,12 @@ final class Source implements AutoCloseable {
   private @Nullable String headFault = "no answer yet";
   private @Nullable String blockFault;
   private long blockFaultTimeNs;
+  private long faultResetTimeNs = System.nanoTime() - BLOCK_FAULT_LIFETIME.toNanos();
   private @Nullable String currencyFault;
-  private boolean isCurrencyConfirmed;
+
+  /** When a node last confirmed this source, by {@link System#nanoTime}; null after a failure. */
+  private @Nullable Long confirmationTimeNs;
+
   private long currencyCheckHeight;
   private int probesUntilCurrencyCheck;
   private boolean isClosed;
@@ -123,6 +133,7 @@ final class Source implements AutoCloseable {
       if (headFault != null) {
         // The new verifier may have accepted another branch.
         uncomparedHeads.clear();
+        resetBlockFault();
       }
       headFault = null;
       addHeads(response);
@@ -133,19 +144,34 @@ final class Source implements AutoCloseable {
     firstProbe.complete(true);
   }
 
+  /**
+   * A source that has returned from an outage can replace a slow one. It gets that trust once per
+   * fault lifetime, or else repeated outages would keep a slow honest source from finishing.
+   */
+  private void resetBlockFault() {
+    if (blockFault != null
+        && System.nanoTime() - faultResetTimeNs >= BLOCK_FAULT_LIFETIME.toNanos()) {
+      blockFault = null;
+      faultResetTimeNs = System.nanoTime();
+    }
+  }
+
   /** An idle ledger looks like a source that is cut off. Only then does this cost it a barrier. */
   private void startCurrencyCheck() {
+    long startNs = System.nanoTime();
     var _ =
         feed.checkCurrent(
                 height == currencyCheckHeight, verifier.getLatestEpoch().number(), PROBE_TIMEOUT)
-            .whenComplete((_, failure) -> finishCurrencyCheck(failure));
+            .whenComplete((age, failure) -> finishCurrencyCheck(startNs, age, failure));
     currencyCheckHeight = height;
   }
 
-  private synchronized void finishCurrencyCheck(@Nullable Throwable failure) {
+  private synchronized void finishCurrencyCheck(
+      long startNs, @Nullable Duration age, @Nullable Throwable failure) {
     currencyFault = failure == null ? null : logFault(currencyFault, describeFailure(failure));
-    isCurrencyConfirmed = failure == null;
-    probesUntilCurrencyCheck = PROBES_PER_CURRENCY_CHECK - 1;
+    confirmationTimeNs = age == null ? null : startNs - age.toNanos();
+    // A mirror runs no barrier for the check, and its age must not grow by an interval per hop.
+    probesUntilCurrencyCheck = age != null && age.isPositive() ? 0 : PROBES_PER_CURRENCY_CHECK - 1;
   }
 
   private void addHeads(HeadResponse response) {
@@ -247,9 +273,11 @@ final class Source implements AutoCloseable {
     return headFault == null;
   }
 
-  /** Returns whether it answers, and reports that it follows the commit quorum. */
-  synchronized boolean isCurrent() {
-    return isAnswering() && isCurrencyConfirmed;
+  /** Returns how long ago a node confirmed it, if it answers and that was recently. */
+  synchronized Optional<Duration> findConfirmationAge() {
+    return Optional.ofNullable(isAnswering() ? confirmationTimeNs : null)
+        .map(timeNs -> Duration.ofNanos(System.nanoTime() - timeNs))
+        .filter(age -> age.compareTo(MAX_CONFIRMATION_AGE) <= 0);
   }
 
   synchronized boolean hasBlockFault() {

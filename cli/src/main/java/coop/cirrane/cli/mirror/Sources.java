@@ -8,6 +8,7 @@ import coop.cirrane.core.epoch.Genesis;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -143,8 +144,11 @@ final class Sources implements AutoCloseable {
     return sources.stream().mapToLong(Source::getDueHeight).max().orElseThrow();
   }
 
-  boolean isAnyCurrent() {
-    return sources.stream().anyMatch(Source::isCurrent);
+  /** Returns the age of the latest confirmation by a node, if there is a recent one. */
+  Optional<Duration> findConfirmationAge() {
+    return sources.stream()
+        .flatMap(source -> source.findConfirmationAge().stream())
+        .min(Comparator.naturalOrder());
   }
 
   boolean isAnyAnswering() {

@@ -178,6 +178,7 @@ public final class ReportCommand implements Callable<Integer> {
       }
       addMembers(session, period, result.head().head());
     }
+    provenances.printIncompletePeriod(output, period);
     if (csvSection == null) {
       printReport(period, provenances);
       return ExitCode.SUCCESS;
@@ -329,6 +330,6 @@ public final class ReportCommand implements Callable<Integer> {
     participation.toCounts().outcomes().forEach(report.putObject("outcomes")::put);
     report.set("decisions", decisions);
     report.set("members", listMemberRows());
-    output.printResult(provenances.addFields(report));
+    output.printResult(provenances.addFields(report, period));
   }
 }

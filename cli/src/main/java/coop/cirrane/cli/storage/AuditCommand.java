@@ -8,6 +8,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.cli.CommandException;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
+import coop.cirrane.cli.Provenances;
+import coop.cirrane.core.block.Head;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.receipt.VerificationException;
@@ -15,7 +17,9 @@ import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.node.audit.Auditor;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -47,6 +51,7 @@ public final class AuditCommand implements Callable<Integer> {
     Genesis genesis = source.readGenesis();
     return runAudit(
         output,
+        source,
         () -> isFollowing ? followNodes(genesis) : source.auditAll(genesis, output, (_, _) -> {}));
   }
 
@@ -58,12 +63,26 @@ public final class AuditCommand implements Callable<Integer> {
 
   /** Prints the report or the fault, and returns the exit code. */
   static int runAudit(Output output, AuditTask task) throws IOException {
+    return runAudit(output, task, Optional::empty);
+  }
+
+  /** Also prints the age of the head up to which {@code task} has audited the nodes. */
+  static int runAudit(Output output, LedgerSourceOptions source, AuditTask task)
+      throws IOException {
+    return runAudit(output, task, source::findAuditedHead);
+  }
+
+  private static int runAudit(Output output, AuditTask task, Supplier<Optional<Head>> findHead)
+      throws IOException {
     Stopwatch stopwatch = Stopwatch.createStarted();
     ObjectNode result = Output.createObject();
     try {
       Auditor.Report report = task.run();
       long elapsedMs = Math.max(1, stopwatch.elapsed().toMillis());
       result.put("valid", true).setAll(Json.MAPPER.<ObjectNode>valueToTree(report));
+      findHead
+          .get()
+          .ifPresent(head -> Provenances.addHeadTime(result, head.header().timestampMs()));
       output.printResult(
           result
               .put("elapsed_ms", elapsedMs)

@@ -163,11 +163,13 @@ public final class ExportCommand implements Callable<Integer> {
             .put("entry_count", writtenCount)
             .put("ledger_size", result.head().ledgerSize())
             .put("ledger_root", result.head().ledgerRoot().toHex());
-        output.printResult(result.provenances().addFields(report));
+        result.provenances().printIncompletePeriod(output, query.period());
+        output.printResult(result.provenances().addFields(report, query.period()));
         return ExitCode.SUCCESS;
       }
       return AuditCommand.runAudit(
           output,
+          source,
           () -> {
             Auditor.Report report =
                 format == Format.SEGMENTS

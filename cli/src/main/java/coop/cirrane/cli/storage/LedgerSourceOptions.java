@@ -5,11 +5,14 @@ import static com.google.common.base.Preconditions.checkArgument;
 import coop.cirrane.cli.EntryPages;
 import coop.cirrane.cli.FilterNames;
 import coop.cirrane.cli.GenesisOption;
+import coop.cirrane.cli.MaxAgeOption;
 import coop.cirrane.cli.Output;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.ClientContext;
 import coop.cirrane.client.EntryQuery;
+import coop.cirrane.client.Freshness;
 import coop.cirrane.core.api.ProvenEntry;
+import coop.cirrane.core.block.Head;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.receipt.ReceiptVerifier;
@@ -61,6 +64,10 @@ final class LedgerSourceOptions {
       description = "PEM certificates that HTTPS nodes are checked against.")
   private @Nullable Path caFile;
 
+  @Mixin private MaxAgeOption maxAgeOption;
+
+  private @Nullable Head auditedHead;
+
   Genesis readGenesis() throws IOException {
     checkArgument(
         nodeUrls.isEmpty() != (dataDirectory == null), "give either --node or --data-dir");
@@ -74,8 +81,17 @@ final class LedgerSourceOptions {
 
   private ClientContext createContext(Genesis genesis) {
     checkArgument(!nodeUrls.isEmpty(), "this option requires --node");
-    return new ClientContext(
-        new ReceiptVerifier(NativeSignatureScheme.INSTANCE, genesis), 1, 2, caFile);
+    Freshness freshness = maxAgeOption.getFreshness(false);
+    ClientContext context =
+        new ClientContext(
+            new ReceiptVerifier(NativeSignatureScheme.INSTANCE, genesis), 1, 2, caFile);
+    context.setFreshness(freshness);
+    return context;
+  }
+
+  /** Returns the nodes' current head, once {@link #auditAll} has reached it. */
+  Optional<Head> findAuditedHead() {
+    return Optional.ofNullable(auditedHead);
   }
 
   Optional<SegmentSource> findDataDirectory() {
@@ -112,7 +128,7 @@ final class LedgerSourceOptions {
         }
       } else {
         try (RemoteLedger remote = connect(genesis)) {
-          remote.auditThroughCurrentHead(auditor);
+          auditedHead = remote.auditThroughCurrentHead(auditor);
         }
       }
       return auditor.awaitChecks();

@@ -1,5 +1,7 @@
 package coop.cirrane.cli.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import coop.cirrane.cli.ClientSession;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.ClientContext;
@@ -54,12 +56,12 @@ final class RemoteLedger implements AutoCloseable {
     return getClient(List.of(url)).getHeadOfAnyBranch(verifier, timeout);
   }
 
-  void auditThroughCurrentHead(Auditor auditor) {
+  /** Returns the head, which satisfies the context's freshness at the start of the audit. */
+  Head auditThroughCurrentHead(Auditor auditor) {
     Head head =
-        ClientSession.await(getFailoverClient(auditedUrl).createReader().getHead(timeout)).head();
-    if (head != null) {
-      auditThrough(auditor, head, auditedUrl);
-    }
+        requireNonNull(ClientSession.await(getFailoverClient(auditedUrl).getHead(timeout)).head());
+    auditThrough(auditor, head, auditedUrl);
+    return head;
   }
 
   /**

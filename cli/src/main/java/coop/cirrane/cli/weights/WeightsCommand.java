@@ -10,6 +10,9 @@ import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.ConnectionOptions;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.OutputFileConverter;
+import coop.cirrane.cli.Provenances;
+import coop.cirrane.client.CirraneClient;
+import coop.cirrane.core.api.HeadResponse;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.epoch.ProposalType;
@@ -43,7 +46,8 @@ final class WeightsCommand {
           @Nullable Path outputFile)
       throws IOException {
     try (ClientSession session = new ClientSession(connection)) {
-      Epoch epoch = session.getCurrentEpoch();
+      HeadResponse head = session.call(CirraneClient::getHead);
+      Epoch epoch = session.call((client, timeout) -> client.getEpochAfter(head, timeout));
       Snapshot snapshot = epoch.snapshot();
       WeightTable table = WeightTable.fromSnapshot(snapshot);
       if (outputFile != null) {
@@ -83,7 +87,8 @@ final class WeightsCommand {
       snapshot
           .charter()
           .ifPresent(charter -> result.set("quotas", Json.MAPPER.valueToTree(charter.quotas())));
-      output.printResult(result);
+      output.printResult(
+          Provenances.addHeadTime(result, requireNonNull(head.head()).header().timestampMs()));
     }
   }
 

@@ -603,7 +603,7 @@ class FaultyNodeTest {
   }
 
   @Test
-  void aFalseAwaitingProposalNamesOnlyItsReporterAndDisplacesNoOther() {
+  void aFalseAwaitingProposalNamesNoHonestNodeAndDisplacesNoOther() {
     List<SignedProposal> open = List.of(openProposal("paged/1"), openProposal("paged/2"));
     faultyNode.editAnswers(
         "/v1/members/member-2/awaiting",
@@ -625,9 +625,8 @@ class FaultyNodeTest {
               .assertExitCode(0);
       assertFalse(page.get("proved").booleanValue());
       if (from.equals("0")) {
-        assertEquals(
-            List.of(faultyNode.getUrl().toString()),
-            page.get("reported_by").valueStream().map(JsonNode::asText).toList());
+        assertEquals(0, page.get("reported_by").size());
+        assertTrue(page.findValuesAsText("proposal_id").contains(open.getFirst().id().toHex()));
       }
       listedIds.addAll(page.findValuesAsText("proposal_id"));
       from = page.get("next_from").asText();

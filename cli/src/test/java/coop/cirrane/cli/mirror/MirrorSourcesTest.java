@@ -38,6 +38,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -224,6 +225,43 @@ class MirrorSourcesTest {
         "the mirror is not ready", () -> mirror.get("/v1/ready").statusCode() == 503);
     assertEquals(200, mirror.get(target).statusCode());
     assertEquals(1, mirror.getJson("/v1/entries").get("entries").size());
+  }
+
+  @Test
+  void isCurrentOnlyByARecentConfirmationOfANode() throws IOException {
+    StubSource upstreamMirror = startSource(createBranch(1, false), Behavior.HONEST);
+    upstreamMirror.health = Map.of("phase", "mirroring", "confirmation_age_ms", 3_000);
+    TestMirror mirror = startMirror(upstreamMirror);
+    TestSupport.waitUntil(
+        "the mirror passes the age on",
+        () -> mirror.getJson("/v1/health").path("confirmation_age_ms").asLong() >= 3_000);
+
+    upstreamMirror.health = Map.of("phase", "mirroring", "confirmation_age_ms", 20_001);
+    TestSupport.waitUntil(
+        "the mirror is not ready", () -> mirror.get("/v1/ready").statusCode() == 503);
+    assertEquals("catching_up", mirror.getJson("/v1/health").get("phase").asText());
+  }
+
+  @Test
+  void aSourceThatReturnsFromAnOutageLosesItsBlockFaultOnce() throws IOException {
+    StubSource stub = startSource(createBranch(1, false), Behavior.HONEST);
+    Source source = resources.add(new Source(stub.getUrl(), network.genesis(), null));
+    for (boolean keepsFault : List.of(false, true)) {
+      source.setBlockFault("connection refused");
+      for (boolean isDown : List.of(true, false)) {
+        stub.isDown = isDown;
+        TestSupport.waitUntil(
+            "a probe has shown the source's state",
+            () -> {
+              boolean hasChanged = source.isAnswering() != isDown;
+              if (!hasChanged) {
+                source.startProbe();
+              }
+              return hasChanged;
+            });
+      }
+      assertEquals(keepsFault, source.hasBlockFault());
+    }
   }
 
   @ParameterizedTest(name = "decisionCount={0}, changesEpoch={1}, isSameSource={2}")

@@ -36,14 +36,15 @@ final class StubSource implements AutoCloseable {
   final AtomicInteger blockRequestCount = new AtomicInteger();
   volatile LedgerStore store;
   volatile Behavior behavior;
+  volatile boolean isDown;
+  volatile Map<String, Object> health = Map.of("phase", "ready");
 
   StubSource(LedgerStore store, Behavior behavior) throws IOException {
     this.store = store;
     this.behavior = behavior;
     server.setExecutor(threads);
     server.createContext("/v1/head", this::sendHead);
-    server.createContext(
-        "/v1/health", exchange -> sendBody(exchange, Json.toBytes(Map.of("phase", "ready"))));
+    server.createContext("/v1/health", exchange -> sendBody(exchange, Json.toBytes(health)));
     server.createContext("/v1/blocks", this::sendBlocks);
     server.start();
   }
@@ -53,8 +54,9 @@ final class StubSource implements AutoCloseable {
   }
 
   private void sendHead(HttpExchange exchange) throws IOException {
-    if (behavior == Behavior.LACKS_QUORUM
-        && !exchange.getRequestURI().getQuery().contains("allow_stale")) {
+    if (isDown
+        || (behavior == Behavior.LACKS_QUORUM
+            && !exchange.getRequestURI().getQuery().contains("allow_stale"))) {
       exchange.sendResponseHeaders(503, -1);
       exchange.close();
       return;

@@ -23,12 +23,12 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A mirror in the test's process. */
-final class TestMirror implements AutoCloseable {
+public final class TestMirror implements AutoCloseable {
   final Mirror mirror;
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
-  TestMirror(Genesis genesis, Path directory, URI... sourceUrls) throws IOException {
+  public TestMirror(Genesis genesis, Path directory, URI... sourceUrls) throws IOException {
     this(genesis, directory, null, List.of(sourceUrls));
   }
 
@@ -51,11 +51,11 @@ final class TestMirror implements AutoCloseable {
     }
   }
 
-  URI getUrl() {
+  public URI getUrl() {
     return URI.create("http://127.0.0.1:" + mirror.getAddress().getPort());
   }
 
-  HttpResponse<String> get(String target) {
+  public HttpResponse<String> get(String target) {
     return send(target, HttpResponse.BodyHandlers.ofString());
   }
 

@@ -22,6 +22,9 @@ public final class ApiLimits {
   /** A page ends with the item at which its proposals' values reach this size. */
   public static final int MAX_PAGE_VALUE_BYTES = 2 << 20;
 
+  /** A response of schedules omits keys only once it has this many bytes of values. */
+  public static final int MAX_SCHEDULE_BYTES = 1 << 20;
+
   /**
    * A page of entries covers at least this many ledger indexes, unless it reaches its limit, {@link
    * #MAX_PAGE_VALUE_BYTES}, the end of the list, or history that the node lacks.

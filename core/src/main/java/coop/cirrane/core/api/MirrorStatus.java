@@ -1,17 +1,24 @@
 package coop.cirrane.core.api;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A mirror's report on its sources.
  *
- * @param isCurrent whether a source reports that it is current, and the mirror holds the heads that
- *     its sources showed
+ * @param isCurrent whether a node has recently confirmed a source as current, and the mirror holds
+ *     the heads that its sources showed
  * @param headTimeMs the time of the mirror's verified head, or 0
+ * @param confirmationAgeMs the age of that confirmation, which can have passed through other
+ *     mirrors; null unless {@code isCurrent}. Only {@code /v1/health} sends it.
  */
 public record MirrorStatus(
-    boolean isCurrent, long ledgerSize, long headTimeMs, List<Source> sources) {
+    boolean isCurrent,
+    long ledgerSize,
+    long headTimeMs,
+    @JsonIgnore @Nullable Long confirmationAgeMs,
+    List<Source> sources) {
   /**
    * @param height that of the highest valid head that it has shown
    * @param isActive whether the mirror asks it for blocks

@@ -108,7 +108,8 @@ public final class MirrorServer implements AutoCloseable {
             .createObjectNode()
             .put("node_id", status.nodeId())
             .put("ledger_id", ledgerId.toHex())
-            .put("phase", status.phase()));
+            .put("phase", status.phase())
+            .put("confirmation_age_ms", requireNonNull(status.mirror()).confirmationAgeMs()));
   }
 
   public Router getRouter() {

@@ -3,6 +3,7 @@ package coop.cirrane.node.api;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import coop.cirrane.core.api.ApiException;
+import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.HeadResponse;
 import coop.cirrane.core.api.ScheduleProofs;
@@ -25,8 +26,6 @@ import java.util.function.Function;
  * The routes that return the head, and the proofs of values, lists of keys and histories under it.
  */
 final class ValueProofRoutes {
-  /** Bounds a response of schedules, each of which can have 1.6 MB of values. */
-  private static final int MAX_SCHEDULE_BYTES = 1 << 20;
 
   private final LedgerArchive archive;
   private final LedgerGateway gateway;
@@ -186,7 +185,7 @@ final class ValueProofRoutes {
           List<ValueProof> proofs = new ArrayList<>();
           List<ValueAnswer.KeyState> states = new ArrayList<>();
           for (long byteCount = 0;
-              proofs.size() < keys.size() && byteCount < MAX_SCHEDULE_BYTES; ) {
+              proofs.size() < keys.size() && byteCount < ApiLimits.MAX_SCHEDULE_BYTES; ) {
             ValueProof proof =
                 prover.proveQuery(
                     ValueReader.createScheduleQuery(keys.get(proofs.size()), timeMs),
