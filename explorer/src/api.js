@@ -115,8 +115,10 @@ function getProposalPath(proposalId) {
   return `proposals/${proposalId}`;
 }
 
-/** @type {() => Promise<HeadResponse>} */
-export const fetchHead = () => fetchJson("head", WITHOUT_TRANSITIONS);
+/** @type {(maxAgeMs?: number) => Promise<HeadResponse>} an idle ledger adds a block to meet `maxAgeMs` */
+export const fetchHead = (maxAgeMs) => fetchJson("head", { ...WITHOUT_TRANSITIONS, max_age_ms: maxAgeMs });
+/** @type {() => Promise<{confirmation_age_ms?: number | null}>} only a mirror has that field; null if it is not current */
+export const fetchHealth = () => fetchJson("health");
 /** @type {() => Promise<Status>} */
 export const fetchStatus = () => fetchJson("status");
 /** @type {(parameters: Parameters) => Promise<{versions: {status: import("../../verifier-js/src/reads/reader.js").VersionStatus}[]}>} */
@@ -126,8 +128,9 @@ export const fetchOpenProposals = (parameters) =>
   fetchJson("proposals/open", { ...parameters, before: parameters.before ?? NEWEST });
 /** @type {(proposalId: string) => Promise<TallyResponse>} */
 export const fetchTally = (proposalId) => fetchJson(`${getProposalPath(proposalId)}/tally`, WITHOUT_TRANSITIONS);
-/** @type {(proposalId: string) => Promise<Blob>} */
-export const fetchReceipt = (proposalId) => fetchBlob(`${getProposalPath(proposalId)}/receipt`);
+/** @type {(proposalId: string, knownEpoch?: number) => Promise<Blob>} its proofs start in `knownEpoch` */
+export const fetchReceipt = (proposalId, knownEpoch) =>
+  fetchBlob(`${getProposalPath(proposalId)}/receipt`, { known_epoch: knownEpoch || undefined });
 
 /**
  * @param {string} memberId

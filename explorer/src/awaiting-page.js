@@ -44,6 +44,6 @@ export function createAwaitingPage(query, signal) {
     createHeading(member_id ? `Awaiting ${member_id}` : "Awaiting a vote"),
     createQueryForm("awaiting", query, FIELDS, () => region?.refresh()),
     region?.element ?? createNote("Enter a member's ID to list the open proposals that lack its ballots."),
-    createOfficerSection(),
+    createOfficerSection().element,
   ];
 }

@@ -1,3 +1,4 @@
+import { fetchTally } from "./api.js";
 import { createAwaitingPage } from "./awaiting-page.js";
 import { createErrorAlert, createGroup, getPageUrl } from "./dom.js";
 import { createEpochsPage } from "./epochs-page.js";
@@ -68,13 +69,14 @@ new MutationObserver(() => {
   document.title = [main.querySelector("h1")?.textContent, "Cirrane"].filter(Boolean).join(" · ");
 }).observe(main, { childList: true, characterData: true, subtree: true });
 
-lookupForm.addEventListener("submit", (event) => {
+lookupForm.addEventListener("submit", async (event) => {
   event.preventDefault();
   const text = String(new FormData(lookupForm).get("text")).trim();
-  const url = /^[0-9a-f]{64}$/i.test(text)
-    ? getPageUrl("proposal", { id: text.toLowerCase() })
-    : getPageUrl("lookup", { text });
   lookupForm.reset();
+  // A key can have 64 hex digits too.
+  const id = text.toLowerCase();
+  const isProposal = /^[0-9a-f]{64}$/.test(id) && (await fetchTally(id).catch(() => undefined));
+  const url = isProposal ? getPageUrl("proposal", { id }) : getPageUrl("lookup", { text });
   if (url === location.hash) renderPage();
   else location.hash = url;
 });

@@ -66,6 +66,8 @@ async function storeKey(officerKey) {
   if (!/^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$/.test(officerKey.officerId))
     throw new Error("An officer ID has 1 to 64 letters, digits, periods, hyphens and underscores.");
   await runTransaction((store, key) => store.add(officerKey, key));
+  // Asks the browser not to evict the key. The answer can wait for the user.
+  navigator.storage.persist();
 }
 
 /** @param {string} officerId */

@@ -61,7 +61,7 @@ export function createProposalPage(query, signal) {
  *
  * @param {TallyResponse} response
  */
-async function createCancellationNotice({ receipt, open_ballots }) {
+export async function createCancellationNotice({ receipt, open_ballots }) {
   if (open_ballots) {
     const changes = listChanges(open_ballots.proposal);
     const version = { value: "", version: 0, ledger_index: 0, effective_ms: open_ballots.proposal.effective_ms ?? 0 };
@@ -137,7 +137,7 @@ function createSummary(proposalId, { tally, receipt, open_ballots }, types) {
         Reason: receipt?.entry.reason,
         Rationale: createProse(proposal.rationale),
         Member: createLink("search", { member_id: proposal.member_id }, proposal.member_id),
-        Effective: proposal.effective_ms && formatTime(proposal.effective_ms),
+        Effective: proposal.effective_ms !== undefined && formatTime(proposal.effective_ms),
         Deadline: formatTime(proposal.deadline_ms),
         Decided: receipt && formatTime(receipt.entry.timestamp_ms),
         "Weights of epoch": createLink("weights", { epoch: tally.epoch }, tally.epoch),

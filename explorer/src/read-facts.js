@@ -18,13 +18,24 @@ const ABSENCE_BY_STATUS = {
  * @returns {[summary: string, ...facts: HTMLElement[]]}
  */
 export function describeRead(result) {
+  const [summary, ...facts] = describeAnswer(result);
+  const condition = ` It holds at ${result.at} only if no decision after ${result.head_time} has changed it, which this file does not prove.`;
+  return [summary + (result.condition ? condition : ""), ...facts];
+}
+
+/**
+ * @param {ProvedRead} result
+ * @returns {[summary: string, ...facts: HTMLElement[]]}
+ */
+function describeAnswer(result) {
+  const inForceLabel = result.condition ? "In force, unless changed" : "In force";
   const times = { At: result.at, "Proved against": `The head of ${result.head_time}, whose age is not judged` };
   if (result.kind === "value") {
     const { type, key, status, value, version } = result;
     const shown = typeof value === "string" ? createValueBlock(value) : ABSENCE_BY_STATUS[status];
     return [
       "Valid proof of a value.",
-      createFields({ Type: type, Key: key, "In force": shown, Version: version, ...times }),
+      createFields({ Type: type, Key: key, [inForceLabel]: shown, Version: version, ...times }),
     ];
   }
   if (result.kind === "history") {
@@ -52,7 +63,7 @@ export function describeRead(result) {
       ["Type", ({ type }) => type],
       ["Key", ({ key }) => key, "wrapped"],
       ["Version", ({ version }) => version, "numeric"],
-      ["In force", ({ value }) => (value === null ? "None" : createValueBlock(value)), "wrapped"],
+      [inForceLabel, ({ value }) => (value === null ? "None" : createValueBlock(value)), "wrapped"],
       [
         "Scheduled",
         ({ scheduled = [], may_have_others }) =>

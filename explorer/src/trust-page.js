@@ -1,3 +1,4 @@
+import { fetchBlob } from "./api.js";
 import {
   createAlert,
   createControls,
@@ -8,6 +9,7 @@ import {
   createSection,
 } from "./dom.js";
 import { findHashProblem, loadTrust, normalizeHash, saveTrust } from "./trust.js";
+import { callWorker } from "./verifier.js";
 
 /** Two files of this size fit a browser's local storage. */
 const MAX_FILE_BYTES = 1 << 20;
@@ -61,7 +63,13 @@ export function createTrustPage() {
     if (problem) throw new Error(problem);
     const saved = loadTrust();
     const files = !head && saved.ledgerId === enteredId ? saved : { head, snapshot };
-    saveTrust({ ...files, ledgerId: enteredId, maxAgeSeconds: ageInput.valueAsNumber });
+    const trust = { ...files, ledgerId: enteredId, maxAgeSeconds: ageInput.valueAsNumber };
+    if (head) {
+      const genesisBytes = new Uint8Array(await (await fetchBlob("genesis")).arrayBuffer());
+      const { error } = await callWorker({ checkedTrust: trust, genesisBytes });
+      if (error) throw new Error(`Not saved: ${head.name} is no usable head. ${error}`);
+    }
+    saveTrust(trust);
     headInput.value = snapshotInput.value = "";
     showTrust();
   }

@@ -17,7 +17,7 @@ export const verifyInWorker = callWorker;
 /**
  * Rejects if the worker's code could not be loaded. The next call then uses a new worker.
  *
- * @param {Request | ReadRequest | import("./worker-instructions.js").InstructionRequest} request
+ * @param {Request | ReadRequest | import("./worker-instructions.js").InstructionRequest | import("./worker-trust.js").TrustRequest} request
  * @returns {Promise<any>}
  */
 export async function callWorker(request) {

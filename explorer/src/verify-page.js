@@ -12,7 +12,7 @@ import {
 } from "./dom.js";
 import { describeProof } from "./proof-facts.js";
 import { findHashProblem, loadTrust, normalizeHash } from "./trust.js";
-import { verifyInWorker } from "./verifier.js";
+import { callWorker, verifyInWorker } from "./verifier.js";
 import { POLL_INTERVAL_MS } from "./view.js";
 
 /** @import { Response } from "./verify-worker.js" */
@@ -20,8 +20,14 @@ import { POLL_INTERVAL_MS } from "./view.js";
 
 const MAX_FILE_COUNT = 200;
 
-/** The hash that the user last entered in this tab. It never comes from the node or from a link. */
-let enteredHash = "";
+/**
+ * The hash that the user last typed in this tab, until the Trust page saves another. It never comes from the node or from a link.
+ *
+ * @type {{text: string, savedId: string} | undefined}
+ */
+let enteredHash;
+/** @type {{historyId: number, proofs?: LoadedFile[], genesis?: LoadedFile} | undefined} the last chosen files, for Back */
+let lastFiles;
 
 /**
  * Copies a file's content at once, so that a verdict is about the bytes that the user chose.
@@ -56,17 +62,16 @@ function createFileInput(multiple, onChosen) {
 /** @type {import("./main.js").Page} */
 export function createVerifyPage(query, signal) {
   const proposalId = query.get("id");
-  /** @type {LoadedFile[] | undefined} the user's files, which replace the receipt of `proposalId` */
-  let chosenProofs;
-  /** @type {LoadedFile | undefined} */
-  let genesis;
+  const historyId = history.state.id;
+  /** @type {{proofs?: LoadedFile[], genesis?: LoadedFile}} the user's proofs replace the receipt of `proposalId` */
+  let { proofs: chosenProofs, genesis } = (lastFiles?.historyId === historyId && lastFiles) || {};
   const trust = loadTrust();
   let runCount = 0;
   let retryTimer = 0;
   const output = createElement("div", { ariaLive: "polite" });
   const hashInput = createElement("input", {
     className: "hash-input",
-    value: enteredHash || trust.ledgerId,
+    value: (enteredHash?.savedId === trust.ledgerId && enteredHash.text) || trust.ledgerId,
     spellcheck: false,
     placeholder: "64 hex digits",
   });
@@ -81,22 +86,28 @@ export function createVerifyPage(query, signal) {
   /** @param {File[]} files */
   function setGenesis([file]) {
     genesis = file && loadFile(file.name, file);
-    removeButton.hidden = !genesis;
-    removeButton.replaceChildren(createElement("span", {}, `Remove ${genesis?.name}`));
     verifyInputs();
   }
 
-  /** @returns {Promise<LoadedFile[]>} */
-  async function loadProofs() {
+  /**
+   * @param {Uint8Array} genesisBytes
+   * @returns {Promise<LoadedFile[]>}
+   */
+  async function loadProofs(genesisBytes) {
     if (chosenProofs || !proposalId) return chosenProofs ?? [];
-    return [loadFile(`Receipt of proposal ${proposalId.slice(0, 12)}`, await fetchReceipt(proposalId))];
+    // The verification reports a trusted head that cannot be used.
+    const { epoch } = await callWorker({ checkedTrust: trust, genesisBytes });
+    return [loadFile(`Receipt of proposal ${proposalId.slice(0, 12)}`, await fetchReceipt(proposalId, epoch))];
   }
 
   function verifyInputs() {
     const runNumber = ++runCount;
     clearTimeout(retryTimer);
-    enteredHash = hashInput.value;
-    const ledgerId = normalizeHash(enteredHash);
+    if (chosenProofs || genesis || lastFiles?.historyId === historyId)
+      lastFiles = { historyId, proofs: chosenProofs, genesis };
+    removeButton.hidden = !genesis;
+    removeButton.replaceChildren(createElement("span", {}, `Remove ${genesis?.name}`));
+    const ledgerId = normalizeHash(hashInput.value);
     const problem = findInputProblem(ledgerId, chosenProofs?.length ?? (proposalId ? 1 : 0));
     output.replaceChildren(createAlert("open", problem ?? "Verifying…"));
     if (!problem) showVerdicts(ledgerId, runNumber);
@@ -112,7 +123,7 @@ export function createVerifyPage(query, signal) {
     if (signal.aborted) return;
     try {
       const genesisBytes = await (genesis ?? loadFile("genesis", fetchBlob("genesis"))).bytes;
-      const proofs = await loadProofs();
+      const proofs = await loadProofs(genesisBytes);
       const results = [];
       for (const { name, bytes } of proofs) {
         const response = await bytes.then(
@@ -149,7 +160,10 @@ export function createVerifyPage(query, signal) {
   }
 
   const genesisInput = createFileInput(false, setGenesis);
-  hashInput.oninput = verifyInputs;
+  hashInput.oninput = () => {
+    enteredHash = { text: hashInput.value, savedId: trust.ledgerId };
+    verifyInputs();
+  };
   removeButton.onclick = () => setGenesis([]);
   addEventListener("dragover", (event) => event.preventDefault(), { signal });
   addEventListener(
@@ -248,8 +262,11 @@ function createResults(results) {
         response.detail && createNote(`Failed check: ${response.detail}`),
       );
     const [summary, ...facts] = describeProof(response.result);
-    // Green would suggest that the proposal passed.
-    const status = response.result.kind === "receipt" && response.result.outcome !== "passed" ? "abstain" : "valid";
+    // Green would suggest that the proposal passed, or that the answer holds after its head.
+    const { result } = response;
+    const status = (result.kind === "receipt" ? result.outcome !== "passed" : "condition" in result)
+      ? "abstain"
+      : "valid";
     return createSection(name, createAlert(status, summary), ...facts);
   });
   return createGroup(results.length > 1 && overview, ...sections);

@@ -8,7 +8,7 @@ import {
 } from "../../verifier-js/src/index.js";
 import { handleInstructionRequest } from "./worker-instructions.js";
 import { handleRead } from "./worker-reads.js";
-import { applyTrust } from "./worker-trust.js";
+import { applyTrust, handleTrustRequest } from "./worker-trust.js";
 
 /**
  * @typedef {{ledgerId: string, genesisBytes: Uint8Array, trust: import("./trust.js").Trust, proofBytes: Uint8Array, otherFiles?: Uint8Array[]}} Request
@@ -79,5 +79,5 @@ function findTransitions(files) {
 
 self.onmessage = async ({ data, ports }) => {
   const handle = "method" in data ? handleRead : "proofBytes" in data ? handleRequest : handleInstructionRequest;
-  ports[0].postMessage(await handle(data));
+  ports[0].postMessage("checkedTrust" in data ? handleTrustRequest(data) : await handle(data));
 };

@@ -1,5 +1,6 @@
 import { createAlert, createElement, createGroup, createNote } from "./dom.js";
 import { formatTime } from "./format.js";
+import { fetchRecentHeadTime } from "./freshness.js";
 
 /** @import { Content } from "./dom.js" */
 
@@ -54,6 +55,9 @@ function patchElement(current, next) {
   patchChildren(current, next);
 }
 
+/** @param {unknown} error */
+const toError = (error) => (error instanceof Error ? error : new Error(String(error)));
+
 /** A part of a page whose content is updated in place. */
 export function createRegion() {
   const element = createGroup();
@@ -86,6 +90,12 @@ export function createLiveRegion(
       ? cause
       : `Not current: this is what ${location.host} reported at ${formatTime(updateTimeMs)}. ${cause}`;
 
+  /** @param {Error} error */
+  function showHeadError({ message }) {
+    const text = `Not current: what is reported by ${location.host} can lack later decisions. ${message}`;
+    freshness.update(createAlert("invalid", text));
+  }
+
   async function refresh() {
     clearTimeout(timer);
     const runNumber = ++runCount;
@@ -93,7 +103,11 @@ export function createLiveRegion(
     if (isPaused()) freshness.update(createAlert("open", describeStaleness("Updates are paused.")));
     else if (!document.hidden || updateTimeMs === undefined) {
       const startTimeMs = Date.now();
-      const result = await render().catch((error) => (error instanceof Error ? error : new Error(String(error))));
+      const headTimeMs = isFinal ? 0 : await fetchRecentHeadTime().catch(toError);
+      if (runNumber !== runCount || signal.aborted) return;
+      // A failing render can take as long again.
+      if (headTimeMs instanceof Error && updateTimeMs !== undefined) showHeadError(headTimeMs);
+      const result = await render().catch(toError);
       if (runNumber !== runCount || signal.aborted) return;
       if (result instanceof Error) freshness.update(createAlert("invalid", describeStaleness(result.message)));
       else if (!isPaused()) {
@@ -102,8 +116,12 @@ export function createLiveRegion(
         content.update(...result);
         if (isFirst) queueMicrotask(() => dispatchEvent(new Event(CONTENT_EVENT)));
         const source = `Only reported by ${location.host}, unless marked as proved.`;
-        const text = isFinal ? source : `${source} Updated ${formatTime(updateTimeMs)}`;
-        freshness.update(createElement("p", { className: "note freshness" }, text));
+        if (headTimeMs instanceof Error) showHeadError(headTimeMs);
+        else {
+          const ageSeconds = Math.max(0, Math.round((updateTimeMs - headTimeMs) / 1000));
+          const update = ` Updated ${formatTime(updateTimeMs)}, at a head at most ${ageSeconds} s old.`;
+          freshness.update(createElement("p", { className: "note freshness" }, source + (isFinal ? "" : update)));
+        }
         if (isFinal) return;
       }
     }

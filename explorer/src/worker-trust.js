@@ -1,4 +1,4 @@
-import { parseHead, parseSnapshot, trustHead } from "../../verifier-js/src/index.js";
+import { parseGenesis, parseHead, parseSnapshot, trustHead } from "../../verifier-js/src/index.js";
 
 /** @import { Genesis } from "../../verifier-js/src/genesis.js" */
 
@@ -7,6 +7,23 @@ let cached;
 
 /** @param {{bytes: string}} file */
 const toBytes = ({ bytes }) => Uint8Array.from(bytes, (character) => character.charCodeAt(0));
+
+/** @typedef {{checkedTrust: import("./trust.js").Trust, genesisBytes?: Uint8Array}} TrustRequest */
+
+/**
+ * Returns the trusted epoch for a genesis, or 0. Without the genesis of its ledger, it checks only the form of the files.
+ *
+ * @param {TrustRequest} request
+ */
+export function handleTrustRequest({ checkedTrust: trust, genesisBytes }) {
+  try {
+    if (trust.head) parseHead(toBytes(trust.head));
+    if (trust.snapshot) parseSnapshot(toBytes(trust.snapshot));
+    return { epoch: (genesisBytes && applyTrust(parseGenesis(genesisBytes), trust).trustedEpoch?.snapshot.epoch) ?? 0 };
+  } catch (error) {
+    return { error: /** @type {Error} */ (error).message };
+  }
+}
 
 /**
  * Returns `genesis`, at the user's trusted head if one is saved for this ledger.

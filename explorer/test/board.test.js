@@ -129,6 +129,95 @@ test("officers sign what awaits their member, and no request holds a private key
   assert.deepEqual(problems, []);
 });
 
+/**
+ * @param {Page} page
+ * @param {string} proposalId
+ */
+async function openSignPage(page, proposalId) {
+  await page.goto("about:blank");
+  await page.goto(`${devnet.url}/explorer/#/sign?id=${proposalId}&member_id=elm`);
+  await page.getByLabel("Choice").waitFor();
+}
+
+test("a long reason is refused whole, and a corrected one is said to be discarded", async () => {
+  await openSignPage(ann, late.proposal_id);
+  await ann.getByLabel("Choice").selectOption("yes");
+  await ann.getByLabel("Reason").focus();
+  await ann.keyboard.insertText("x".repeat(1128));
+  await ann.getByRole("button", { name: "Sign and submit" }).click();
+  assert.match(await ann.locator("[aria-live] .alert").innerText(), /must have 1 to 1024 bytes, and has 1128/);
+
+  await submitChoice(ann, "yes", "Frist");
+  await ann.getByText("Submitted: ann signed yes").waitFor();
+  await submitChoice(ann, "yes", "First");
+  await ann.getByText("the first reason of ann stands").waitFor();
+});
+
+test("shows the cancelled values, the officer's earlier signature, and the nodes' differing ballots", async () => {
+  await devnet.submitProposal("dispatch_rule", "scheduled", "1", "--effective=2130-01-01");
+  const changes = ["manual/split", "scheduled"].map((key) => ({ type: "dispatch_rule", key, value: 2 }));
+  const { proposal_id } = await devnet.submitChanges(changes, "--no-wait", "--deadline=1d");
+  await openSignPage(ann, proposal_id);
+  await ann.getByText("these scheduled values never come into force").waitFor();
+  await submitChoice(ann, "yes", "Agreed");
+  await ann.getByText("Submitted: ann signed yes").waitFor();
+  await openSignPage(ann, proposal_id);
+  await ann.getByText("yes, by ann").waitFor();
+
+  await submitChoice(ann, "yes", "Agreed");
+  const message = ann.getByText("Submitted: ann signed yes");
+  await message.waitFor();
+  await ann.route("**/tally?*", async (route) => {
+    const json = await (await route.fetch()).json();
+    Object.assign(json.tally.votes[0], { choice: "no" });
+    Object.assign(json.tally.votes[1], { choice: "yes" });
+    await route.fulfill({ json });
+  });
+  await ann.getByText("The nodes of elm have voted differently: 1 no, 1 yes").waitFor();
+  assert.equal(await message.count(), 0);
+  await ann.unrouteAll({ behavior: "ignoreErrors" });
+});
+
+test("a form with input outlasts the deadline, and shows the node's refusal", async () => {
+  const { proposal_id } = await devnet.submitProposal(
+    "dispatch_rule",
+    "manual/last",
+    "1",
+    "--no-wait",
+    "--deadline=15s",
+  );
+  await openSignPage(ann, proposal_id);
+  await ann.getByLabel("Reason").fill("Just in time");
+  await ann.getByText("expired; no further ballot is recorded").waitFor();
+  await submitChoice(ann, "yes", "Just in time");
+  await ann.getByText("the proposal's deadline has passed").waitFor();
+});
+
+test("signs with no other key than the one that the page shows", async (context) => {
+  const profile = await browser.newContext();
+  context.after(() => profile.close());
+  profile.setDefaultTimeout(60_000);
+  profile.on("dialog", (dialog) => dialog.accept());
+  const [first, second] = [await profile.newPage(), await profile.newPage()];
+  await openSignPage(first, late.proposal_id);
+  await first.getByLabel("Officer ID").fill("cy");
+  // A double click submits twice before the key is stored.
+  await first.getByRole("button", { name: "Create a key" }).evaluate((/** @type {HTMLElement} */ button) => {
+    button.click();
+    button.click();
+  });
+  await readPublicKey(first);
+  await openSignPage(second, late.proposal_id);
+  await second.getByRole("button", { name: "Remove the key" }).click();
+  await second.getByLabel("import a key file").setInputFiles(join(devnet.directory, "bob.key"));
+  await readPublicKey(second);
+  assert.equal(await first.locator(".alert").count(), 0);
+
+  await submitChoice(first, "no", "Signed as cy");
+  assert.match(await first.locator("[aria-live] .alert").innerText(), /Another tab has changed the officer's key/);
+  assert.equal(await readPublicKey(first), await readPublicKey(second));
+});
+
 test("no form is offered for content that does not hash to the proposal's ID", async () => {
   const page = await openProfile();
   await page.route("**/tally?*", async (route) => {
@@ -148,4 +237,12 @@ test("an expired proposal has no form, and promises no further ballot", async ()
   await page.goto(`${devnet.url}/explorer/#/sign?id=${expired.proposal_id}&member_id=elm`);
   assert.equal(await page.locator("dt:text('Outcome') + dd").innerText(), "expired; no further ballot is recorded");
   assert.equal(await page.getByLabel("Choice").count(), 0);
+
+  await page.route("**/tally?*", async (route) => {
+    const json = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...json, tally: { ...json.tally, outcome: "rejected" } } });
+  });
+  await page.getByText("rejected; no further ballot is recorded").waitFor();
+  assert.equal(await page.getByLabel("Choice").count(), 0);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
 });

@@ -330,7 +330,7 @@ test("verifies a receipt from a trusted head, and gives no verdict on one that r
   for (const [name, verdict] of [
     ["receipt-pinned", "Valid receipt"],
     ["receipt-whole", "rests on keys from before your trusted head"],
-    ["receipt-old-head", "Invalid"],
+    ["receipt-old-head", "rests on keys from before your trusted head"],
   ]) {
     await page.getByLabel("Drop a receipt").setInputFiles(getVectorPath(`version-4/trusted/${name}.json`));
     await page.locator(".alert", { hasText: verdict }).waitFor();

@@ -67,7 +67,11 @@ const trustedHeadPath = await saveFile("head");
 const READS = [
   [["value", `--type=${TYPE}`, "--key=price"], ({ value }) => value, "2"],
   [["value", `--type=${TYPE}`, "--key=price", pastOption], ({ value }) => value, "1"],
-  [["value", `--type=${TYPE}`, "--key=price", "--at=2130-05-01"], ({ value }) => value, "3"],
+  [
+    ["value", `--type=${TYPE}`, "--key=price", "--at=2130-05-01"],
+    ({ value, condition }) => [value, condition],
+    ["3", "no decision after head_time changes this answer"],
+  ],
   [["value", `--type=${TYPE}`, "--key=absent"], ({ status }) => status, "absent"],
   [["value", `--type=${TYPE}`, "--key=later"], ({ status }) => status, "not_yet_in_force"],
   [["value", "--type=weight_change", "--key=node-e"], ({ status }) => status, "overridden"],
@@ -105,6 +109,19 @@ for (const [commandArguments, select, expected] of READS) {
             { proofs: proofs.slice(0, -1) },
             { proofs: [...proofs, proofs[0]] },
             { request: { ...saved.request, key: "other" } },
+            ...(saved.request.at_ms
+              ? [
+                  { version: "1" },
+                  { proofs: [] },
+                  ...[
+                    { kind: "VALUE" },
+                    { kind: 0 },
+                    { at_ms: String(saved.request.at_ms) },
+                    { at_ms: -5 },
+                    { type: `${TYPE} ` },
+                  ].map((fields) => ({ request: { ...saved.request, ...fields } })),
+                ]
+              : []),
             ...(proofs.length > 1 ? [{ proofs: proofs.toReversed() }] : []),
           ]
         : [{ leaves: saved.leaves.slice(1) }, { query: undefined }]),

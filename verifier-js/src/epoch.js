@@ -321,8 +321,7 @@ export function dropUntrustedTransitions(genesis, transitions) {
  * @param {Head} head
  */
 export function checkHeadEpoch(genesis, head) {
-  const trustedNumber = getTrustedEpochNumber(genesis);
-  checkProof(head.epoch >= trustedNumber, `head.epoch ${head.epoch} is before the trusted epoch ${trustedNumber}`);
+  requireTrusted(genesis, head.epoch, "the head");
 }
 
 /**

@@ -63,7 +63,7 @@ export function verifySavedRead(genesis, { request, proofs, transitions }, trans
   const getEpoch = verifyTransitions(genesis, allTransitions, lastNumber, numbers);
 
   const verifiedHeads = new Set();
-  const read = readAnswer(request, createEpochs(genesis, transitions, getEpoch));
+  const read = readAnswer(request, head.timestamp_ms, createEpochs(genesis, transitions, getEpoch));
   let step = read.next();
   for (const proof of proofs) {
     checkProof(!step.done, "the file has proofs that its request does not need");
@@ -100,9 +100,22 @@ function createEpochs(genesis, transitions, getEpoch) {
 
 /**
  * @param {SavedRead["request"]} request
+ * @param {number} headTimeMs
  * @param {Epochs} epochs
  */
-function* readAnswer({ kind, type, key, at_ms, min_time_ms }, epochs) {
+function* readAnswer({ kind, type, key, at_ms, min_time_ms }, headTimeMs, epochs) {
+  /**
+   * No proof covers the decisions after its head, so an answer for a later time is conditional.
+   *
+   * @type {(timeMs?: number) => {at?: string, condition?: string}}
+   */
+  const describeTime = (timeMs) =>
+    timeMs === undefined
+      ? {}
+      : {
+          at: formatTime(timeMs),
+          ...(timeMs > headTimeMs ? { condition: "no decision after head_time changes this answer" } : {}),
+        };
   const source = new AnswerSource();
   const valueKey = { type: type ?? "", key };
   if (kind === "value") {
@@ -112,10 +125,10 @@ function* readAnswer({ kind, type, key, at_ms, min_time_ms }, epochs) {
     const status = inForce ? "in_force" : version ? "overridden" : hasKey ? "not_yet_in_force" : "absent";
     /** @type {Partial<ReturnType<typeof describeVersion>>} */
     const fields = inForce ? describeVersion(inForce) : {};
-    return { kind, at: formatTime(timeMs), status, ...valueKey, ...fields };
+    return { kind, ...describeTime(timeMs), status, ...valueKey, ...fields };
   }
   const isOverridden = createOverrideTest(source, epochs);
-  const present = min_time_ms === undefined ? {} : { at: formatTime(min_time_ms) };
+  const present = describeTime(min_time_ms);
   if (kind === "history") {
     const rows = yield* readHistory(source, valueKey, min_time_ms ?? 0, (version) => isOverridden(valueKey, version));
     return {

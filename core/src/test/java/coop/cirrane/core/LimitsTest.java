@@ -26,6 +26,7 @@ import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.crypto.BlsPublicKey;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -193,6 +194,10 @@ class LimitsTest {
         ApiLimits.MAX_REQUEST_TOKENS,
         count ->
             JsonTokens.checkCount(Json.toBytes(new int[count - 2]), ApiLimits.MAX_REQUEST_TOKENS));
+    byte[] savedRead =
+        Json.toBytes(Map.of("proofs", Collections.nCopies(100, Map.of("shape", ""))));
+    JsonTokens.checkProofCount(savedRead, 10);
+    assertThrows(IllegalArgumentException.class, () -> JsonTokens.checkCount(savedRead, 10));
     assertMaximum(
         Json.MAX_NESTING_DEPTH,
         depth -> Json.parse("[".repeat(depth) + "]".repeat(depth), JsonNode.class));

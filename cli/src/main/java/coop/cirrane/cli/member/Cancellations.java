@@ -8,6 +8,7 @@ import coop.cirrane.core.api.KeySchedule;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.ValueSchedule;
+import coop.cirrane.ledger.values.ValueMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,12 +56,31 @@ final class Cancellations {
     this.ledgerSchedules = ledgerSchedules;
   }
 
+  /** Returns why the ledger would supersede {@code proposal} for a key's full schedule. */
+  Optional<String> checkCapacity(Proposal proposal) {
+    long timeMs = proposal.effectiveMs().orElse(nowMs);
+    return proposal.changes().stream()
+        .filter(
+            change ->
+                getSchedule(Schedules.toKey(change)).countVersionsBetween(nowMs, timeMs)
+                    >= ValueMap.MAX_SCHEDULED_VERSIONS)
+        .findFirst()
+        .map(
+            change ->
+                "the %s key %s already has %d scheduled versions"
+                    .formatted(change.type(), change.key(), ValueMap.MAX_SCHEDULED_VERSIONS));
+  }
+
+  private ValueSchedule<Value> getSchedule(KeySchedule.Key key) {
+    return schedules.computeIfAbsent(
+        key, _ -> copySchedule(ledgerSchedules.getOrDefault(key, KeySchedule.EMPTY)));
+  }
+
   Optional<Result> applyChange(Proposal proposal, KeyChange change) {
     KeySchedule.Key key = Schedules.toKey(change);
     KeySchedule ledgerSchedule = ledgerSchedules.getOrDefault(key, KeySchedule.EMPTY);
     List<Value> cancelled =
-        schedules
-            .computeIfAbsent(key, _ -> copySchedule(ledgerSchedule))
+        getSchedule(key)
             .addVersion(
                 new Value(change.value(), proposal.effectiveMs().orElse(nowMs)),
                 proposal.effectiveMs(),

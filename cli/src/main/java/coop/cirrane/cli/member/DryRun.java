@@ -146,8 +146,7 @@ final class DryRun {
     Forecast(List<Proposal> proposals) {
       cancellations =
           new Cancellations(
-              Schedules.fetchSchedules(
-                  session, Schedules.listKeys(proposals), session.getTimeout()));
+              Schedules.fetchCountableSchedules(session, proposals, session.getTimeout()));
       pendingChanges =
           new PendingChanges(
               session.getCurrentEpoch().snapshot(), List.of(), NativeSignatureScheme.INSTANCE);
@@ -175,6 +174,7 @@ final class DryRun {
           Optional.ofNullable(preview.result.supersededReason())
               .or(() -> pendingChanges.checkDominance(changes, session.getCurrentEpoch()::snapshot))
               .filter(_ -> keys.stream().noneMatch(changedVersions::containsKey))
+              .or(() -> cancellations.checkCapacity(preview.proposal))
               .or(() -> pendingChanges.applyChanges(changes, index -> versions[index]));
       for (int index = 0; reason.isEmpty() && index < versions.length; index++) {
         KeyChange change = changes.get(index);

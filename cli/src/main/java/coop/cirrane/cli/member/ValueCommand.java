@@ -58,7 +58,7 @@ public final class ValueCommand implements Callable<Integer> {
       ValueResult result = read.answer();
       Optional<String> absence = result.explainAbsence();
       if (absence.isPresent()) {
-        ObjectNode report = readOptions.addProof(ValueFormat.describeAbsence(result), read.head());
+        ObjectNode report = addProof(ValueFormat.describeAbsence(result), read);
         output.printProgress("cirrane: " + absence.get());
         output.printResult(
             output.isJson()
@@ -72,8 +72,13 @@ public final class ValueCommand implements Callable<Integer> {
             session.call((client, timeout) -> client.getValueReceipt(result, timeout)),
             receiptFile);
       }
-      output.printResult(readOptions.addProof(ValueFormat.describeValue(result), read.head()));
+      output.printResult(addProof(ValueFormat.describeValue(result), read));
       return ExitCode.SUCCESS;
     }
+  }
+
+  private ObjectNode addProof(ObjectNode report, ProvedRead<ValueResult> read) {
+    return ValueFormat.addCondition(
+        readOptions.addProof(report, read.head()), read.answer().timeMs(), read.head());
   }
 }

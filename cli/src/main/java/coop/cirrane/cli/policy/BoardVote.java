@@ -32,7 +32,7 @@ record BoardVote(int version, List<VoteInstruction> instructions, Receipt receip
 
   /**
    * Returns what it proves, or throws {@link VerificationException}. With a {@code board}, every
-   * ballot of the member needs enough of its officers' signatures.
+   * ballot of the member needs enough of its officers' signatures, and there must be one.
    */
   ObjectNode verify(ReceiptVerifier verifier, Optional<Board> board) {
     VerifiedReceipt verified = verifier.verify(receipt);
@@ -90,6 +90,10 @@ record BoardVote(int version, List<VoteInstruction> instructions, Receipt receip
             .put("counted", verified.choicesByNode().get(index) != Choice.BLANK);
       }
     }
+    VerificationException.check(
+        board.isEmpty() || ballots.valueStream().anyMatch(ballot -> ballot.hasNonNull("choice")),
+        "the receipt holds no ballot of a node of member %s, so it proves no vote of its board",
+        memberId);
     return report;
   }
 

@@ -7,6 +7,7 @@ import coop.cirrane.cli.Times;
 import coop.cirrane.core.api.KeyHistory;
 import coop.cirrane.core.api.KeyList;
 import coop.cirrane.core.api.KeySchedule;
+import coop.cirrane.core.block.Head;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.reads.HistoryItem;
@@ -122,6 +123,7 @@ public final class ValueFormat {
   static ObjectNode describeSavedRead(SavedRead saved, ReceiptVerifier verifier, Output output) {
     ReadRequest request = saved.request();
     ObjectNode result = Output.createObject().put("kind", Json.toName(request.kind()));
+    Head head = saved.proofs().getFirst().head();
     return saved.replay(
         verifier,
         reader ->
@@ -129,9 +131,7 @@ public final class ValueFormat {
               case VALUE -> {
                 ValueResult value =
                     reader.readValue(request.toValueKey(), ReadRequest.toOptional(request.atMs()));
-                result
-                    .put("at", Times.formatTime(value.timeMs()))
-                    .put("status", Json.toName(value.status()));
+                addTime(result, value.timeMs(), head).put("status", Json.toName(value.status()));
                 yield result.setAll(
                     value.explainAbsence().isPresent()
                         ? describeAbsence(value)
@@ -141,22 +141,33 @@ public final class ValueFormat {
                 KeySelection selection =
                     new KeySelection(request.type(), request.key(), Optional.empty());
                 result.put("type", request.type()).put("prefix", request.key());
-                yield addPresent(result, request)
+                yield addPresent(result, request, head)
                     .set("keys", listKeys(reader.readKeys(selection, Integer.MAX_VALUE), output));
               }
               case HISTORY -> {
                 List<HistoryItem> items = new ArrayList<>();
                 reader.readHistory(request.toValueKey(), ValueQuery.MAX_LIMIT, items::add);
                 result.put("type", request.type()).put("key", request.key());
-                yield addPresent(result, request)
+                yield addPresent(result, request, head)
                     .set("entries", listVersions(request.toValueKey(), items.reversed()));
               }
             });
   }
 
-  private static ObjectNode addPresent(ObjectNode result, ReadRequest request) {
+  private static ObjectNode addPresent(ObjectNode result, ReadRequest request, Head head) {
     Long timeMs = request.minTimeMs();
-    return timeMs == null ? result : result.put("at", Times.formatTime(timeMs));
+    return timeMs == null ? result : addTime(result, timeMs, head);
+  }
+
+  private static ObjectNode addTime(ObjectNode result, long timeMs, Head head) {
+    return addCondition(result.put("at", Times.formatTime(timeMs)), timeMs, head);
+  }
+
+  /** No proof covers the decisions after its head, so an answer for a later time is conditional. */
+  public static ObjectNode addCondition(ObjectNode result, long timeMs, Head head) {
+    return timeMs > head.header().timestampMs()
+        ? result.put("condition", "no decision after head_time changes this answer")
+        : result;
   }
 
   private static ObjectNode describeKey(KeyList.Item item, KeySchedule schedule, Output output) {

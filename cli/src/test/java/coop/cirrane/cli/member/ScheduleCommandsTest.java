@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.BiConsumer;
@@ -91,6 +92,21 @@ class ScheduleCommandsTest {
                 .toArray())
         .getJson()
         .get("entries");
+  }
+
+  @Test
+  void aDryRunAppliesTheLimitOfScheduledVersions() throws IOException {
+    List<String> rows =
+        IntStream.range(0, 402)
+            .mapToObj(index -> "full,1," + Instant.parse(APRIL).plusSeconds(900L * index) + ",")
+            .toList();
+    List<String> statuses =
+        listColumn(proposeRows(rows, "--dry-run").assertExitCode(1).get("rows"), "status");
+    assertEquals(List.of("valid", "would_be_superseded", "not_sent"), statuses.subList(399, 402));
+
+    proposeRows(rows.subList(0, 102)).assertExitCode(0);
+    proposeRows(rows.subList(102, 400), "--dry-run").assertExitCode(0);
+    proposeRows(rows.subList(102, 401), "--dry-run").assertExitCode(1);
   }
 
   @Test

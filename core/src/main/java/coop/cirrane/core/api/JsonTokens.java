@@ -20,7 +20,7 @@ public final class JsonTokens {
 
   /**
    * Like {@link #checkCount}, for a text that is read as a {@link ProofTree}. That decodes the
-   * transitions one at a time, so each has the limit to itself.
+   * transitions and the proofs of a saved read one at a time, so each has the limit to itself.
    */
   public static void checkProofCount(byte[] json, int maxTokenCount) {
     checkCount(json, maxTokenCount, true);
@@ -32,15 +32,15 @@ public final class JsonTokens {
     }
     try (JsonParser parser = Json.MAPPER.createParser(json)) {
       int count = 0;
-      int countBeforeTransition = 0;
+      int countBeforeElement = 0;
       for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
         checkArgument(
             ++count <= maxTokenCount, "the JSON text must have at most %s tokens", maxTokenCount);
         JsonStreamContext context = parser.getParsingContext();
-        if (isProof && token == JsonToken.START_OBJECT && isTransitionList(context.getParent())) {
-          countBeforeTransition = count - 1;
-        } else if (isProof && token == JsonToken.END_OBJECT && isTransitionList(context)) {
-          count = countBeforeTransition;
+        if (isProof && token == JsonToken.START_OBJECT && isDecodedList(context.getParent())) {
+          countBeforeElement = count - 1;
+        } else if (isProof && token == JsonToken.END_OBJECT && isDecodedList(context)) {
+          count = countBeforeElement;
         }
       }
     } catch (IOException _) {
@@ -48,11 +48,15 @@ public final class JsonTokens {
     }
   }
 
-  private static boolean isTransitionList(JsonStreamContext context) {
-    if (!context.inArray() || !"transitions".equals(context.getParent().getCurrentName())) {
+  private static boolean isDecodedList(JsonStreamContext context) {
+    if (!context.inArray() || context.getParent().inRoot()) {
       return false;
     }
+    String name = context.getParent().getCurrentName();
     JsonStreamContext outer = context.getParent().getParent();
+    if (!"transitions".equals(name)) {
+      return "proofs".equals(name) && outer.inRoot();
+    }
     return outer.inRoot() || ("proof".equals(outer.getCurrentName()) && outer.getParent().inRoot());
   }
 }

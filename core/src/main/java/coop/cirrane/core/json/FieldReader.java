@@ -32,9 +32,9 @@ final class FieldReader {
   /** Applies {@code read} to {@code node}, and refuses the fields that it did not read. */
   static <T> T readObject(JsonNode node, String path, Function<FieldReader, T> read) {
     if (node instanceof POJONode decoded) {
-      @SuppressWarnings("unchecked") // Only ProofTree adds one, and only as a transition.
-      T transition = (T) decoded.getPojo();
-      return transition;
+      @SuppressWarnings("unchecked") // Only ProofTree adds one, of its list's element type.
+      T element = (T) decoded.getPojo();
+      return element;
     }
     checkValue(node.isObject(), path, "an object", node);
     FieldReader reader = new FieldReader(node, path);

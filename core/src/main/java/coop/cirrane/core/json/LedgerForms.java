@@ -27,6 +27,7 @@ import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
+import coop.cirrane.core.reads.SavedRead;
 import coop.cirrane.core.receipt.AnchorLink;
 import coop.cirrane.core.receipt.ConflictProof;
 import coop.cirrane.core.receipt.ConsistencyProof;
@@ -58,7 +59,8 @@ final class LedgerForms {
           EvidenceProof.class,
           EpochChain.class,
           ConsistencyProof.class,
-          ValueProof.class);
+          ValueProof.class,
+          SavedRead.class);
 
   private LedgerForms() {}
 
@@ -195,6 +197,8 @@ final class LedgerForms {
         module, AnchorLink.class, "anchor", RangeProofForms::writeLink, RangeProofForms::readLink);
     addObjectForm(module, SignedClaim.class, "claim", VoteForms::writeClaim, VoteForms::readClaim);
     addObjectForm(module, ValueProof.class, "proof", ValueForms::writeProof, ValueForms::readProof);
+    addObjectForm(
+        module, SavedRead.class, "read", ValueForms::writeSavedRead, ValueForms::readSavedRead);
     return module;
   }
 

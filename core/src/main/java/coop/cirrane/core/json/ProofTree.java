@@ -7,10 +7,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.function.Function;
 
 /**
  * The JSON tree of a proof, whose {@code transitions} hold decoded transitions. The chain of epochs
- * only grows, and as a plain tree it would take many times its text.
+ * only grows, and as a plain tree it would take many times its text. The same holds for the {@code
+ * proofs} of a saved read, except for the first, by which a verifier recognizes the file.
  */
 public record ProofTree(JsonNode root) {
   static JsonNode readTree(JsonParser parser, DeserializationContext context) throws IOException {
@@ -23,22 +25,33 @@ public record ProofTree(JsonNode root) {
       object.set(
           name,
           isArray && name.equals("transitions")
-              ? readTransitions(parser, context)
-              : readTree(parser, context));
+              ? readElements(parser, context, 0, EpochForms::readTransition)
+              : isArray && name.equals("proofs")
+                  ? readElements(parser, context, 1, ValueForms::readProof)
+                  : readTree(parser, context));
     }
     return object;
   }
 
-  /** Ends the list with the first malformed transition, which the form's reader then reports. */
-  private static ArrayNode readTransitions(JsonParser parser, DeserializationContext context)
+  /**
+   * Decodes the elements after the first {@code plainCount}. It ends the list with the first
+   * malformed one, which the form's reader then reports.
+   */
+  private static ArrayNode readElements(
+      JsonParser parser,
+      DeserializationContext context,
+      int plainCount,
+      Function<FieldReader, ?> read)
       throws IOException {
     ArrayNode array = FieldWriter.NODES.arrayNode();
     boolean isWellFormed = true;
     while (parser.nextToken() != JsonToken.END_ARRAY) {
       JsonNode element = context.readTree(parser);
-      if (isWellFormed) {
+      if (array.size() < plainCount) {
+        array.add(element);
+      } else if (isWellFormed) {
         try {
-          array.addPOJO(FieldReader.readObject(element, "transition", EpochForms::readTransition));
+          array.addPOJO(FieldReader.readObject(element, "element", read));
         } catch (JsonFormatException e) {
           array.add(element);
           isWellFormed = false;

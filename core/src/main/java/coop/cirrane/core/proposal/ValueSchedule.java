@@ -40,6 +40,11 @@ public final class ValueSchedule<T> {
     return cancelled.reversed();
   }
 
+  /** Counts the versions that come into force after {@code nowMs} and before {@code timeMs}. */
+  public int countVersionsBetween(long nowMs, long timeMs) {
+    return timeMs <= nowMs ? 0 : versionsByTimeMs.subMap(nowMs, false, timeMs, false).size();
+  }
+
   public boolean isEmpty() {
     return versionsByTimeMs.isEmpty();
   }

@@ -3,7 +3,6 @@ package coop.cirrane.core.reads;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import coop.cirrane.core.values.ValueKey;
 import coop.cirrane.core.values.ValueQuery;
 import java.util.OptionalLong;
@@ -17,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param atMs the time of a value; null for the present
  * @param minTimeMs the present, if that is later than the head's time
  */
-@JsonInclude(JsonInclude.Include.NON_NULL)
 public record ReadRequest(
     Kind kind, @Nullable String type, String key, @Nullable Long atMs, @Nullable Long minTimeMs) {
   /** The command that makes the request. */

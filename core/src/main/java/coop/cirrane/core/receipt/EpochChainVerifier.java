@@ -1,5 +1,6 @@
 package coop.cirrane.core.receipt;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static coop.cirrane.core.receipt.VerificationException.check;
 import static java.util.Objects.requireNonNull;
 
@@ -130,6 +131,15 @@ final class EpochChainVerifier {
     return next;
   }
 
+  /** Throws {@link IllegalArgumentException}, which is no verdict, for a head of retired keys. */
+  void requireTrustedKeys(long headEpochNumber) {
+    checkArgument(
+        headEpochNumber >= trustedEpoch.number(),
+        "no verdict: the head rests on the keys of epoch %s, before the trusted epoch %s; verify it from the genesis, or fetch the proof again with the trusted head",
+        headEpochNumber,
+        trustedEpoch.number());
+  }
+
   /** Checks a head that something is proved against. Retired keys cannot vouch for it. */
   void checkHead(Epoch epoch, Head head) {
     startHeadCheck(epoch, head).run();
@@ -140,12 +150,7 @@ final class EpochChainVerifier {
    * caller must run the result, which waits for that thread.
    */
   Runnable startHeadCheck(Epoch epoch, Head head) {
-    check(
-        epoch.number() >= trustedEpoch.number(),
-        "the head's epoch %s is before the trusted epoch %s",
-        epoch.number(),
-        trustedEpoch.number());
-
+    requireTrustedKeys(epoch.number());
     BlockHeader header = head.header();
     check(
         header.epoch() == epoch.number() && header.snapshotHash().equals(epoch.snapshot().hash()),

@@ -33,11 +33,7 @@ final class ProofEpochs {
     this.chain = chain;
     this.provedSnapshotHashes = provedSnapshotHashes;
     BlockHeader head = base.head().header();
-    check(
-        head.epoch() >= chain.getTrustedEpochNumber(),
-        "the head's epoch %s is before the trusted epoch %s",
-        head.epoch(),
-        chain.getTrustedEpochNumber());
+    chain.requireTrustedKeys(head.epoch());
     checkArgument(
         chain.findEpoch(base.getFirstEpoch()).isPresent(),
         "no verdict: the proof starts in epoch %s; pass the transitions to it, or a trusted head of that epoch",

@@ -815,7 +815,7 @@ final class RangeVectorGenerator {
     vectors.addCase(
         1, "a tail header names an altered snapshot", "trusted/receipt-tail.json" + trust3);
     vectors.addCase(
-        1, "the head is before the trusted epoch", "trusted/receipt-old-head.json" + trust3);
+        2, "the head is before the trusted epoch", "trusted/receipt-old-head.json" + trust3);
     vectors.addCase(
         1,
         "the snapshot is not the trusted head's",
@@ -825,7 +825,7 @@ final class RangeVectorGenerator {
         "a receipt of version 3 that was decided in its opening epoch",
         "valid/receipt-version-3.json --trusted-head valid/receipt-version-3.json");
     vectors.addCase(
-        1,
+        2,
         "a receipt of version 3 against a head before the trusted epoch",
         "valid/receipt-version-3.json" + trust3);
   }

@@ -210,7 +210,7 @@ class ReceiptVerifierTest {
     ReceiptVerifier trusting = new ReceiptVerifier(NativeSignatureScheme.INSTANCE, epochOne);
     assertEquals(0, trusting.verify(laterHead).entry().epoch());
     assertThrows(
-        VerificationException.class,
+        IllegalArgumentException.class,
         () -> trusting.verify(readVector("valid/receipt-unanimous.json", LegacyReceipt.class)));
     Snapshot other = SnapshotChange.applyAll(genesis.snapshot(), 1, List.of());
     assertThrows(

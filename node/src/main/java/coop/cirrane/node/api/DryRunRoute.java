@@ -1,12 +1,14 @@
 package coop.cirrane.node.api;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.DryRunResult;
 import coop.cirrane.core.block.ReadPoint;
+import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Snapshot;
-import coop.cirrane.core.epoch.SnapshotChange;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.MemberSignature;
 import coop.cirrane.core.proposal.Proposal;
@@ -15,6 +17,9 @@ import coop.cirrane.crypto.Ed25519Signature;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.Rejection;
+import coop.cirrane.ledger.archive.EntryDetails;
+import coop.cirrane.ledger.archive.EntryFilter;
+import coop.cirrane.ledger.archive.EntryPage;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.governance.GovernedValues;
 import coop.cirrane.ledger.governance.PendingChanges;
@@ -22,6 +27,7 @@ import coop.cirrane.ledger.table.KeyValue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * The route that forecasts the effect of an unsigned proposal at one height. A refusal follows the
@@ -71,16 +77,49 @@ record DryRunRoute(LedgerArchive archive, LedgerGateway gateway, SignatureScheme
     }
   }
 
-  /** Requires a block after {@code point}. Changes are pending only directly before a boundary. */
-  private PendingChanges restorePendingChanges(ReadPoint point) {
-    List<SnapshotChange> changes =
-        archive.findEpoch(point.epoch() + 1).stream()
-            .map(next -> archive.readTransitions(point.epoch(), next.number()).getFirst())
-            .filter(transition -> transition.closingHead().header().height() == point.height() + 1)
-            .flatMap(transition -> transition.changes().stream())
-            .toList();
-    return new PendingChanges(
-        archive.findEpoch(point.epoch()).orElseThrow().snapshot(), changes, scheme);
+  /**
+   * Requires a block after {@code point}. Changes are pending only directly before a boundary,
+   * whose transition also holds those of the boundary block itself. So it applies the entries
+   * again.
+   */
+  PendingChanges restorePendingChanges(ReadPoint point) {
+    var pendingChanges =
+        new PendingChanges(
+            archive.findEpoch(point.epoch()).orElseThrow().snapshot(), List.of(), scheme);
+    if (point.height() == 0
+        || archive.findEpoch(point.epoch() + 1).isEmpty()
+        || archive
+                .readTransitions(point.epoch(), point.epoch() + 1)
+                .getFirst()
+                .closingHead()
+                .header()
+                .height()
+            != point.height() + 1) {
+      return pendingChanges;
+    }
+    ReadPoint previous = archive.getTallies().getReadPoint(point.height() - 1);
+    var filter = new EntryFilter(EntryFilter.Kind.DECISION, null, null, null, Outcome.PASSED);
+    OptionalLong nextIndex =
+        previous.epoch() == point.epoch()
+            ? OptionalLong.of(previous.ledgerSize())
+            : OptionalLong.empty();
+    while (nextIndex.isPresent()) {
+      EntryPage page =
+          archive.listEntries(
+              filter, nextIndex.getAsLong(), point.ledgerSize(), ApiLimits.MAX_PAGE_SIZE);
+      for (EntryDetails details : page.entries()) {
+        List<KeyChange> changes = details.proposal().orElseThrow().proposal().changes();
+        Optional<String> refusal =
+            pendingChanges.applyChanges(changes, index -> changes.get(index).expectedVersion());
+        checkState(
+            refusal.isEmpty(),
+            "passed entry %s does not apply: %s",
+            details.entry().index(),
+            refusal);
+      }
+      nextIndex = page.nextIndex();
+    }
+    return pendingChanges;
   }
 
   private DryRunResult forecastEffect(

@@ -271,7 +271,11 @@ public final class BoardService implements AutoCloseable {
             .map(
                 id ->
                     InstructionRules.describeProposal(
-                        board, id, store.listInstructions(id), casts.get(id)))
+                        board,
+                        id,
+                        store.listInstructions(id),
+                        instructions.stream().filter(item -> item.proposalId().equals(id)).toList(),
+                        casts.get(id)))
             .toList());
   }
 

@@ -89,11 +89,31 @@ final class InstructionRules {
         .collect(Collectors.joining(", "));
   }
 
+  /**
+   * Returns a clause on each of {@code submitted} that a stored one with another reason replaces.
+   */
+  private static String describeKeptReasons(
+      List<VoteInstruction> stored, List<VoteInstruction> submitted) {
+    return stored.stream()
+        .filter(
+            first ->
+                submitted.stream()
+                    .anyMatch(
+                        added -> added.repeats(first) && !added.reason().equals(first.reason())))
+        .map(
+            first ->
+                "; the first reason of "
+                    + first.officerId()
+                    + " stands, and the new one is discarded")
+        .collect(Collectors.joining());
+  }
+
   /** {@code cast} is null unless the node has just tried to cast the decision. */
   static InstructionResults.Item describeProposal(
       Board board,
       Digest proposalId,
       List<VoteInstruction> stored,
+      List<VoteInstruction> submitted,
       VoteGateway.@Nullable CastResult cast) {
     Choice choice = findDecision(board, stored).orElse(null);
     Status status;
@@ -113,7 +133,10 @@ final class InstructionRules {
         || cast.result() == Result.LATE
         || cast.recordedChoice() == choice) {
       status = Status.CAST;
-      explanation = "the member's nodes cast " + Json.toName(choice);
+      explanation =
+          "this node casts "
+              + Json.toName(choice)
+              + ", and so does each other node of the member that has not voted, once it is reached";
     } else {
       status = Status.NOT_CAST;
       explanation =
@@ -122,6 +145,9 @@ final class InstructionRules {
               : "this node cannot cast the vote, whose result is " + Json.toName(cast.result());
     }
     return new InstructionResults.Item(
-        proposalId, status, choice, formatSigners(board, stored) + "; " + explanation);
+        proposalId,
+        status,
+        choice,
+        formatSigners(board, stored) + "; " + explanation + describeKeptReasons(stored, submitted));
   }
 }

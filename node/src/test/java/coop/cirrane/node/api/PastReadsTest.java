@@ -16,6 +16,7 @@ import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.ReadPoint;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.SnapshotChange;
 import coop.cirrane.core.evidence.EpochRecord;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -93,6 +94,28 @@ class PastReadsTest {
 
   private static ReceiptVerifier createVerifier(RandomLedger ledger) {
     return new ReceiptVerifier(ledger.getNetwork().scheme(), ledger.getNetwork().genesis());
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @CsvSource({"1", "2", "3", "4"})
+  void restoresThePendingChangesOfEachEarlierHeight(long seed, @TempDir Path directory)
+      throws IOException {
+    RandomLedger ledger = RandomLedger.create(seed, 110);
+    try (LedgerStorage storage = ledger.openStorage(directory)) {
+      List<List<SnapshotChange>> expected = new ArrayList<>();
+      for (long height = 1; height <= ledger.getHeight(); height++) {
+        ledger.copyBlocks(storage.getLedger(), height);
+        expected.add(storage.getLedger().getFinalizedState().copyPendingChanges().listChanges());
+      }
+      LedgerArchive archive = storage.getArchive();
+      var route = new DryRunRoute(archive, null, ledger.getNetwork().scheme());
+      for (int height = 1; height < ledger.getHeight(); height++) {
+        assertEquals(
+            expected.get(height - 1),
+            route.restorePendingChanges(archive.getTallies().getReadPoint(height)).listChanges(),
+            "height " + height);
+      }
+    }
   }
 
   @ParameterizedTest(name = "seed={0}, isUpgraded={1}")

@@ -5,9 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.cli.CommandResult;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.json.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -109,6 +111,11 @@ class BoardProcessTest {
         Set.of("because of ann", "because of bob"), Set.copyOf(report.findValuesAsText("reason")));
     assertEquals(List.of("yes", "yes", "yes"), report.get("ballots").findValuesAsText("choice"));
     verify(proof, writePolicy("other.yaml", "ann", "dee")).assertExitCode(1);
+    ObjectNode unrelated = Json.readFile(sign("ann", "n0rth", "yes", id), ObjectNode.class);
+    unrelated.set("receipt", Json.readFile(proof, JsonNode.class).get("receipt"));
+    Path unrelatedFile = directory.resolve("unrelated.json");
+    Json.writeFile(unrelatedFile, unrelated);
+    verify(unrelatedFile, directory.resolve("policy.yaml")).assertExitCode(1);
     Files.writeString(proof, Files.readString(proof).replace("because of bob", "because"));
     verify(proof, directory.resolve("policy.yaml")).assertExitCode(1);
   }
