@@ -139,11 +139,11 @@ public final class ValueReads {
                 () ->
                     HttpTransport.Request.createPost(
                         call.completeTarget(createTarget.get()).toGet().target(), keys, false),
-                body ->
-                    checkScheduleCount(
-                        TransitionFetch.parseAnswer(body, ScheduleProofs.class).proofs(),
-                        keys.size()),
-                requests::execute,
+                body -> TransitionFetch.parseAnswer(body, ScheduleProofs.class).proofs(),
+                (query, callTimeout) ->
+                    requests.execute(
+                        query.withDemotion(answer -> isShort(answer.firstProofs, keys.size())),
+                        callTimeout),
                 attempt ->
                     new KeySchedule.Page(
                         valueKeys.stream()
@@ -153,18 +153,14 @@ public final class ValueReads {
             .thenApply(ProvedRead::answer));
   }
 
-  private static List<ValueProof> checkScheduleCount(List<ValueProof> proofs, int keyCount) {
-    check(
-        proofs.size() >= keyCount
-            || proofs.stream()
-                    .flatMap(proof -> proof.witness().leaves().stream())
-                    .mapToLong(KeyLeaf::countValueBytes)
-                    .sum()
-                >= ApiLimits.MAX_SCHEDULE_BYTES,
-        "the answer ends after %s of %s keys before it is full",
-        proofs.size(),
-        keyCount);
-    return proofs;
+  /** Returns whether an honest node would have proved the schedules of further keys. */
+  private static boolean isShort(List<ValueProof> proofs, int keyCount) {
+    return proofs.size() < keyCount
+        && proofs.stream()
+                .flatMap(proof -> proof.witness().leaves().stream())
+                .mapToLong(KeyLeaf::countValueBytes)
+                .sum()
+            < ApiLimits.MAX_SCHEDULE_BYTES;
   }
 
   private static RequestTarget createTarget(ValueQuery query) {

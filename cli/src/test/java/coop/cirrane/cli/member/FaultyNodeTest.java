@@ -152,7 +152,7 @@ class FaultyNodeTest {
               .filter(
                   name ->
                       !name.matches(
-                          ".*(height|reported_by|block_count|elapsed_ms|per_second|error)"))
+                          ".*(height|head_time|head_age_ms|reported_by|block_count|elapsed_ms|per_second|error)"))
               .toList());
     }
     return result.exitCode() + " " + output;

@@ -329,14 +329,9 @@ class StaleSourcesTest {
           IntStream.range(0, 3)
               .mapToObj(index -> new KeySchedule.Key(ProposalType.DISPATCH_RULE, "key-" + index))
               .toList();
-      assertEquals(
-          3,
-          cluster
-              .createClient(node.getUrl(), cluster.getUrl(1))
-              .getSchedules(keys, ApiCluster.TIMEOUT)
-              .join()
-              .schedules()
-              .size());
+      CirraneClient reader = cluster.createClient(node.getUrl(), cluster.getUrl(1));
+      reader.getSchedules(keys, ApiCluster.TIMEOUT).join();
+      assertEquals(3, reader.getSchedules(keys, ApiCluster.TIMEOUT).join().schedules().size());
     }
   }
 }

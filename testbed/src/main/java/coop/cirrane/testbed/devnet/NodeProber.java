@@ -1,5 +1,6 @@
 package coop.cirrane.testbed.devnet;
 
+import coop.cirrane.client.Freshness;
 import static java.util.Objects.requireNonNull;
 
 import coop.cirrane.client.CirraneClient;
@@ -35,6 +36,8 @@ public final class NodeProber implements AutoCloseable {
 
   public NodeProber(Genesis genesis) {
     context = new ClientContext(genesis);
+    // These nodes are local and run a barrier, and a devnet's time can be ahead of the clock.
+    context.setFreshness(new Freshness(Optional.empty(), false));
   }
 
   public static boolean isReady(NodeDiagnostics diagnostics) {
