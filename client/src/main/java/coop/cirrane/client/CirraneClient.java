@@ -1,5 +1,8 @@
 package coop.cirrane.client;
 
+import coop.cirrane.core.receipt.PinnedSnapshot;
+import coop.cirrane.core.receipt.ProofBase;
+import coop.cirrane.core.receipt.RangeReceipt;
 import static com.google.common.base.Preconditions.checkArgument;
 import static coop.cirrane.core.receipt.VerificationException.check;
 
@@ -240,7 +243,7 @@ public final class CirraneClient implements AutoCloseable {
   }
 
   /**
-   * Proves {@code receipt} against {@code head}, with all transitions since genesis. Fails with
+   * Proves {@code receipt} against {@code head}, with all transitions since the genesis. A receipt of rules version 4 that starts at the verifier's trusted epoch still starts there. Fails with
    * {@link coop.cirrane.core.receipt.VerificationException} if the head is not authentic.
    */
   public CompletableFuture<VerifiedReceipt> proveAgainstHead(
@@ -252,17 +255,55 @@ public final class CirraneClient implements AutoCloseable {
         "the head has ledger_size %s, so it does not cover ledger index %s",
         header.ledgerSize(),
         ledgerIndex);
-    return getTransitions(header.epoch(), timeout)
+    long trustedEpoch = context.getVerifier().getTrustedEpochNumber();
+    long firstEpoch =
+        receipt instanceof RangeReceipt && receipt.getFirstEpoch() >= trustedEpoch
+            ? Math.min(trustedEpoch, header.epoch())
+            : 0;
+    return getTransitions(firstEpoch, header.epoch(), timeout)
         .thenComposeAsync(
             transitions -> {
               context.getVerifier().verifyHead(head, transitions);
               return getInclusionProof(receipt.entry(), head, timeout)
-                  .thenApplyAsync(
-                      path ->
-                          context.getVerifier().verify(receipt.withHead(head, path, transitions)),
+                  .thenCombineAsync(
+                      pinSnapshots(receipt, firstEpoch, header, timeout),
+                      (path, snapshots) -> {
+                        Receipt moved = receipt.withHead(head, path, transitions);
+                        return context
+                            .getVerifier()
+                            .verify(
+                                moved instanceof RangeReceipt range
+                                    ? range.withBase(new ProofBase(head, transitions, snapshots))
+                                    : moved);
+                      },
                       context.getVerifierThreads());
             },
             context.getVerifierThreads());
+  }
+
+  /** Proves the receipt's snapshots before {@code endEpoch} against the log of another head. */
+  private CompletableFuture<List<PinnedSnapshot>> pinSnapshots(
+      Receipt receipt, long endEpoch, BlockHeader head, Duration timeout) {
+    List<CompletableFuture<PinnedSnapshot>> snapshots =
+        (receipt instanceof RangeReceipt range ? range.base().snapshots() : List.<PinnedSnapshot>of())
+            .stream()
+            .filter(pinned -> pinned.snapshot().epoch() < endEpoch)
+            .map(
+                pinned ->
+                    get(
+                        new RequestTarget("/v1/proofs/header")
+                            .add("index", pinned.header().extension().orElseThrow().headerCount())
+                            .add("size", head.extension().orElseThrow().headerCount()),
+                        MerklePath.class,
+                        timeout,
+                        proof -> {
+                          var moved = new PinnedSnapshot(pinned.snapshot(), pinned.header(), proof.path());
+                          check(moved.isInLogOf(head), "the path does not lead to header_root");
+                          return moved;
+                        }))
+            .toList();
+    return CompletableFuture.allOf(snapshots.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> snapshots.stream().map(CompletableFuture::join).toList());
   }
 
   /**

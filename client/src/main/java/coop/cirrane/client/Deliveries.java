@@ -1,5 +1,8 @@
 package coop.cirrane.client;
 
+import coop.cirrane.core.json.Json;
+import com.google.common.collect.Maps;
+import java.util.Map;
 import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ErrorCode;
 import java.net.URI;
@@ -36,6 +39,19 @@ final class Deliveries {
     if (error.code() != ErrorCode.UNAVAILABLE && error.code() != ErrorCode.INTERNAL) {
       recipients.remove(node);
     }
+  }
+
+  /**
+   * Returns {@code refusal}, or UNAVAILABLE if {@code codesByNode} has another code too. No proof
+   * covers a refusal, so the number of nodes that give one does not decide.
+   */
+  static ApiError requireAgreement(ApiError refusal, Map<URI, ErrorCode> codesByNode) {
+    return codesByNode.values().stream().allMatch(code -> code == refusal.code())
+        ? refusal
+        : new ApiError(
+            ErrorCode.UNAVAILABLE,
+            "the result is unknown, because the nodes' refusals differ: %s; one of them is: %s"
+                .formatted(Maps.transformValues(codesByNode, Json::toName), refusal.message()));
   }
 
   /** Returns {@code error}, or UNAVAILABLE if another copy can still take effect. */

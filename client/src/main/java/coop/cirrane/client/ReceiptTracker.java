@@ -218,7 +218,9 @@ final class ReceiptTracker implements StreamPool.Listener {
     if (refusal != null
         && (pending.holders.isEmpty() || !refusal.code().isConditional())
         && !awaitsFurtherNode(pending, nowNs)) {
-      fail(pending, refusal);
+      Map<URI, ErrorCode> codesByNode = new LinkedHashMap<>();
+      pending.refusers.forEach((refuser, code) -> codesByNode.put(refuser.getNode(), code));
+      fail(pending, Deliveries.requireAgreement(refusal, codesByNode));
       return;
     }
     if (nowNs - pending.retryTimeNs < 0 || awaitsClosedHolder(pending)) {

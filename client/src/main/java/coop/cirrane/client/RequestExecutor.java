@@ -1,5 +1,6 @@
 package coop.cirrane.client;
 
+import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
@@ -232,7 +233,7 @@ final class RequestExecutor {
 
     private ApiError describeTimeout() {
       if (refusal != null) {
-        return refusal;
+        return describeFinalRefusal(refusal);
       }
       if (!refusalsByNode.isEmpty()) {
         return new ApiError(
@@ -246,6 +247,13 @@ final class RequestExecutor {
           : new ApiError(
               ErrorCode.UNAVAILABLE,
               "no answer from " + nodes.getFirst() + " within " + timeout.toMillis() + " ms");
+    }
+
+    private ApiError describeFinalRefusal(ApiError confirmed) {
+      return isSubmission
+          ? Deliveries.requireAgreement(
+              confirmed, Maps.transformValues(refusalsByNode, ApiError::code))
+          : confirmed;
     }
 
     private void fail(ApiError error) {
@@ -397,7 +405,7 @@ final class RequestExecutor {
       if (refusal != null
           && listAwaitedNodes().isEmpty()
           && (attemptsByNode.isEmpty() || !isSubmission || !refusal.code().isConditional())) {
-        fail(refusal);
+        fail(describeFinalRefusal(refusal));
       }
       if (!result.isDone()) {
         scheduleAttempt(

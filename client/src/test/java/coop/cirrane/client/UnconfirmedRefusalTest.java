@@ -1,5 +1,6 @@
 package coop.cirrane.client;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -76,8 +77,12 @@ class UnconfirmedRefusalTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void asksAThirdNodeAfterTwoEqualRefusalsUnlessItIsDown(boolean isThirdNodeUp)
+  @CsvSource({
+    "false, INVALID_VALUE, INVALID_VALUE",
+    "true, INVALID_VALUE, INVALID_VALUE",
+    "true, DEADLINE_PASSED, UNAVAILABLE"
+  })
+  void asksAThirdNodeAfterTwoEqualRefusalsUnlessItIsDown(boolean isThirdNodeUp, ErrorCode thirdCode, ErrorCode expectedCode)
       throws InterruptedException {
     try (ScriptedNode faulty = new ScriptedNode();
         ScriptedNode accomplice = new ScriptedNode();
@@ -98,10 +103,10 @@ class UnconfirmedRefusalTest {
         assertFalse(outcome.isDone());
         honest.sendFrame(
             new StreamFrame.Refused(
-                List.of(proposal.id()), new ApiError(ErrorCode.INVALID_VALUE, "refused")));
+                List.of(proposal.id()), new ApiError(thirdCode, "refused")));
       }
       assertEquals(
-          ErrorCode.INVALID_VALUE,
+          expectedCode,
           assertInstanceOf(ApiException.class, outcome.handle((_, cause) -> cause).join())
               .getError()
               .code());

@@ -155,6 +155,30 @@ class ReceiptCommandsTest {
   }
 
   @Test
+  void provesBallotsOfEarlierEpochsAgainstAGivenHeadFromATrustedOne() throws IOException {
+    String proposalId = propose("dispatch_rule", "open-season", 1, "--no-wait");
+    for (int nodeIndex : List.of(0, 2)) {
+      advanceEpochs(11 + nodeIndex, 1);
+      CommandResult.runCommand(
+              List.of("ballots", "vote", "yes", proposalId, "--timeout=90s"),
+              "--node=" + cluster.getUrl(nodeIndex),
+              "--genesis=" + cluster.getGenesisFile(),
+              "--token-file=" + cluster.getNode(nodeIndex).getConfig().api().operatorTokenFile())
+          .assertExitCode(0);
+    }
+    Path headFile = directory.resolve("head.json");
+    run(List.of("head", "--output", headFile)).assertExitCode(0);
+    advanceEpochs(14, 1);
+    Object[] options = {"--trusted-head", headFile, "--head", headFile};
+
+    Receipt receipt = saveReceipt(proposalId, options);
+
+    assertEquals(HeadFiles.read(headFile).head(), receipt.head());
+    assertEquals(List.of(), receipt.transitions());
+    run(List.of("verify", directory.resolve("receipt.json")), options).assertExitCode(0);
+  }
+
+  @Test
   void withdrawWaitsForAProposalThatAStoppedNodeHolds() throws IOException {
     for (int index = 0; index < 4; index++) {
       cluster.stopNode(index);

@@ -1,5 +1,7 @@
 package coop.cirrane.cli.member;
 
+import coop.cirrane.client.CirraneClient;
+import java.util.function.Function;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -77,6 +79,48 @@ class RequestSequenceTest {
       assertEquals(expected, runCommand(proxy.getUrl(), query).get("entries"));
     }
     assertTrue(hasCommitted.get());
+  }
+
+  @Test
+  void theHistoryOfABanIgnoresACommitBetweenItsRequests(@TempDir Path directory) throws IOException {
+    try (ApiCluster ownCluster = new ApiCluster(directory);
+        FaultyNode proxy = new FaultyNode(ownCluster)) {
+      CirraneClient client = ownCluster.createClient(ownCluster.getUrl(1));
+      Runnable commitBan =
+          () ->
+              client
+                  .propose(
+                      ownCluster.createProposal(
+                          ownCluster.getMemberKey(0), "node_ban", "node-3", "\"reason\"", 600_000),
+                      ApiCluster.TIMEOUT)
+                  .join();
+      commitBan.run();
+      Function<URI, JsonNode> readHistory =
+          url ->
+              CommandResult.runCommand(
+                      List.of("history", "--type=node_ban", "--key=node-3", "--timeout=90s"),
+                      "--node=" + url,
+                      "--genesis=" + ownCluster.getGenesisFile())
+                  .getJson()
+                  .get("entries");
+      JsonNode expected = readHistory.apply(ownCluster.getUrl(0));
+      AtomicInteger weight = new AtomicInteger(10);
+      proxy.runBeforeEachRequest(
+          () ->
+              client
+                  .propose(
+                      ownCluster.createProposal(
+                          ownCluster.getMemberKey(0),
+                          "weight_change",
+                          "node-4",
+                          String.valueOf(weight.incrementAndGet()),
+                          600_000),
+                      ApiCluster.TIMEOUT)
+                  .join());
+
+      assertEquals(expected, readHistory.apply(proxy.getUrl()));
+      assertEquals("in_force", expected.at("/0/status").asText());
+    }
   }
 
   @Test

@@ -21,7 +21,7 @@ public record PinnedSnapshot(Snapshot snapshot, BlockHeader header, List<Digest>
     path = List.copyOf(path);
   }
 
-  boolean isInLogOf(BlockHeader head) {
+  public boolean isInLogOf(BlockHeader head) {
     return header.extension().isPresent()
         && head.extension().isPresent()
         && header.snapshotHash().equals(snapshot.hash())

@@ -12,6 +12,7 @@ final class ReadRoutes {
       Subscriptions subscriptions) {
     new ReceiptRoute(node, gateway, subscriptions).register(router);
     new LedgerRoutes(node, gateway, monitor).register(router);
+    new HeaderProofRoute(node.archive(), gateway).register(router);
     new EvidenceRoutes(node, gateway).register(router);
     new ValueProofRoutes(node.archive(), gateway, monitor).register(router);
     FilterValidator filters = new FilterValidator(node, gateway, monitor);

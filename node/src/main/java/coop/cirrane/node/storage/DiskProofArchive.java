@@ -1,5 +1,6 @@
 package coop.cirrane.node.storage;
 
+import coop.cirrane.core.codec.Digest;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.cache.Cache;
@@ -67,6 +68,11 @@ final class DiskProofArchive implements ProofArchive {
     RangeReceipt receipt = assembler.createReceipt(selection, head, knownEpoch);
     store.getPreparedReceipts().markServed(selection.decision());
     return receipt;
+  }
+
+  @Override
+  public List<Digest> proveHeader(long index, long size) {
+    return source.getHeaderLog().proveInclusion(index, size);
   }
 
   @Override

@@ -159,6 +159,7 @@ class OpenApiTest {
             "/v1/values?type=weight_change&key=node-4",
             "/v1/proofs/inclusion?index=0&size=2",
             "/v1/proofs/consistency?old_size=1&new_size=2",
+            "/v1/proofs/header?index=0&size=1",
             "/v1/epochs/current",
             "/v1/blocks?from_height=1",
             "/v1/genesis",

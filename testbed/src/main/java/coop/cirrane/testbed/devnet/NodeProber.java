@@ -1,10 +1,10 @@
 package coop.cirrane.testbed.devnet;
 
-import coop.cirrane.client.Freshness;
 import static java.util.Objects.requireNonNull;
 
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.ClientContext;
+import coop.cirrane.client.Freshness;
 import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.core.api.NodeDiagnostics;
 import coop.cirrane.core.epoch.Genesis;
