@@ -5,7 +5,6 @@ Model-run tests and reviews of the fixes for 0.3.0 named these. A row that names
 | Area | Suspicion |
 | --- | --- |
 | Manual votes | A request on 1,000 large proposals took 5.5 s in one run, so one that is sent 5 s before their deadline can miss it. |
-| Clients | A concurrent commit makes `history` of a ban or membership key show its last row as `replaced`. |
 
 ## Under rules version 4
 

@@ -1,8 +1,5 @@
 package coop.cirrane.client;
 
-import coop.cirrane.core.receipt.PinnedSnapshot;
-import coop.cirrane.core.receipt.ProofBase;
-import coop.cirrane.core.receipt.RangeReceipt;
 import static com.google.common.base.Preconditions.checkArgument;
 import static coop.cirrane.core.receipt.VerificationException.check;
 
@@ -48,6 +45,9 @@ import coop.cirrane.core.reads.KeySelection;
 import coop.cirrane.core.reads.ValueResult;
 import coop.cirrane.core.receipt.ConflictProof;
 import coop.cirrane.core.receipt.LateBallot;
+import coop.cirrane.core.receipt.PinnedSnapshot;
+import coop.cirrane.core.receipt.ProofBase;
+import coop.cirrane.core.receipt.RangeReceipt;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.core.receipt.VerifiedReceipt;
@@ -243,7 +243,8 @@ public final class CirraneClient implements AutoCloseable {
   }
 
   /**
-   * Proves {@code receipt} against {@code head}, with all transitions since the genesis. A receipt of rules version 4 that starts at the verifier's trusted epoch still starts there. Fails with
+   * Proves {@code receipt} against {@code head}, with all transitions since the genesis. A receipt
+   * of rules version 4 that starts at the verifier's trusted epoch still starts there. Fails with
    * {@link coop.cirrane.core.receipt.VerificationException} if the head is not authentic.
    */
   public CompletableFuture<VerifiedReceipt> proveAgainstHead(
@@ -285,23 +286,29 @@ public final class CirraneClient implements AutoCloseable {
   private CompletableFuture<List<PinnedSnapshot>> pinSnapshots(
       Receipt receipt, long endEpoch, BlockHeader head, Duration timeout) {
     List<CompletableFuture<PinnedSnapshot>> snapshots =
-        (receipt instanceof RangeReceipt range ? range.base().snapshots() : List.<PinnedSnapshot>of())
+        (receipt instanceof RangeReceipt range
+                ? range.base().snapshots()
+                : List.<PinnedSnapshot>of())
             .stream()
-            .filter(pinned -> pinned.snapshot().epoch() < endEpoch)
-            .map(
-                pinned ->
-                    get(
-                        new RequestTarget("/v1/proofs/header")
-                            .add("index", pinned.header().extension().orElseThrow().headerCount())
-                            .add("size", head.extension().orElseThrow().headerCount()),
-                        MerklePath.class,
-                        timeout,
-                        proof -> {
-                          var moved = new PinnedSnapshot(pinned.snapshot(), pinned.header(), proof.path());
-                          check(moved.isInLogOf(head), "the path does not lead to header_root");
-                          return moved;
-                        }))
-            .toList();
+                .filter(pinned -> pinned.snapshot().epoch() < endEpoch)
+                .map(
+                    pinned ->
+                        get(
+                            new RequestTarget("/v1/proofs/header")
+                                .add(
+                                    "index",
+                                    pinned.header().extension().orElseThrow().headerCount())
+                                .add("size", head.extension().orElseThrow().headerCount()),
+                            MerklePath.class,
+                            timeout,
+                            proof -> {
+                              var moved =
+                                  new PinnedSnapshot(
+                                      pinned.snapshot(), pinned.header(), proof.path());
+                              check(moved.isInLogOf(head), "the path does not lead to header_root");
+                              return moved;
+                            }))
+                .toList();
     return CompletableFuture.allOf(snapshots.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> snapshots.stream().map(CompletableFuture::join).toList());
   }

@@ -1,13 +1,13 @@
 package coop.cirrane.client;
 
-import coop.cirrane.core.json.Json;
 import com.google.common.collect.Maps;
-import java.util.Map;
 import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ErrorCode;
+import coop.cirrane.core.json.Json;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Tracks the copies of one submission that a node may have accepted. While there is one, another

@@ -1,6 +1,5 @@
 package coop.cirrane.client;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -20,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The first node refuses a valid proposal on its stream. */
 class UnconfirmedRefusalTest {
@@ -82,7 +81,8 @@ class UnconfirmedRefusalTest {
     "true, INVALID_VALUE, INVALID_VALUE",
     "true, DEADLINE_PASSED, UNAVAILABLE"
   })
-  void asksAThirdNodeAfterTwoEqualRefusalsUnlessItIsDown(boolean isThirdNodeUp, ErrorCode thirdCode, ErrorCode expectedCode)
+  void asksAThirdNodeAfterTwoEqualRefusalsUnlessItIsDown(
+      boolean isThirdNodeUp, ErrorCode thirdCode, ErrorCode expectedCode)
       throws InterruptedException {
     try (ScriptedNode faulty = new ScriptedNode();
         ScriptedNode accomplice = new ScriptedNode();
@@ -102,8 +102,7 @@ class UnconfirmedRefusalTest {
         assertInstanceOf(StreamFrame.Submit.class, honest.takeFrame());
         assertFalse(outcome.isDone());
         honest.sendFrame(
-            new StreamFrame.Refused(
-                List.of(proposal.id()), new ApiError(thirdCode, "refused")));
+            new StreamFrame.Refused(List.of(proposal.id()), new ApiError(thirdCode, "refused")));
       }
       assertEquals(
           expectedCode,

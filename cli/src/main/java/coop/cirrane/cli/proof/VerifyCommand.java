@@ -141,7 +141,9 @@ public final class VerifyCommand implements Callable<Integer> {
     checkArgument(document.isObject(), "%s must hold a JSON object", file);
     checkArgument(
         PROOF_FIELDS.stream().anyMatch(document::has)
-            && PROOF_POINTERS.stream().anyMatch(pointer -> !document.at(pointer).isMissingNode()),
+            && (document.at("/transitions/0").isPojo() // No pointer enters a decoded transition.
+                || PROOF_POINTERS.stream()
+                    .anyMatch(pointer -> !document.at(pointer).isMissingNode())),
         "%s is not a proof: expected a receipt, a head, a page of entries, a consistency proof or evidence",
         file);
     readOtherFiles();

@@ -253,7 +253,10 @@ class ComparedReadsTest {
   /** A command's exit code and output. The content is what must not depend on the nodes. */
   private record Answer(int exitCode, ObjectNode output, String file) {
     List<Object> getContent() {
-      return List.of(exitCode, output.deepCopy().without(List.of("height", "head_time", "head_age_ms", "reported_by")), file);
+      return List.of(
+          exitCode,
+          output.deepCopy().without(List.of("height", "head_time", "head_age_ms", "reported_by")),
+          file);
     }
 
     List<String> listReporters() {

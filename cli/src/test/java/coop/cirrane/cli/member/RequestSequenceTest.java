@@ -1,12 +1,12 @@
 package coop.cirrane.cli.member;
 
-import coop.cirrane.client.CirraneClient;
-import java.util.function.Function;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coop.cirrane.cli.CommandResult;
+import coop.cirrane.client.CirraneClient;
+import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.node.api.ApiCluster;
 import java.io.IOException;
 import java.net.URI;
@@ -15,6 +15,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -81,20 +83,29 @@ class RequestSequenceTest {
     assertTrue(hasCommitted.get());
   }
 
+  private static void commitChange(
+      ApiCluster target, CirraneClient client, String type, String key, String value) {
+    assertEquals(
+        Outcome.PASSED,
+        client
+            .propose(
+                target.createProposal(target.getMemberKey(0), type, key, value, 600_000),
+                ApiCluster.TIMEOUT)
+            .join()
+            .outcome());
+  }
+
   @Test
-  void theHistoryOfABanIgnoresACommitBetweenItsRequests(@TempDir Path directory) throws IOException {
+  void theHistoryOfABanIgnoresACommitBetweenItsRequests(@TempDir Path directory)
+      throws IOException {
     try (ApiCluster ownCluster = new ApiCluster(directory);
         FaultyNode proxy = new FaultyNode(ownCluster)) {
       CirraneClient client = ownCluster.createClient(ownCluster.getUrl(1));
-      Runnable commitBan =
-          () ->
-              client
-                  .propose(
-                      ownCluster.createProposal(
-                          ownCluster.getMemberKey(0), "node_ban", "node-3", "\"reason\"", 600_000),
-                      ApiCluster.TIMEOUT)
-                  .join();
-      commitBan.run();
+      BiConsumer<String, Integer> setWeight =
+          (nodeId, weight) ->
+              commitChange(ownCluster, client, "weight_change", nodeId, weight.toString());
+      setWeight.accept("node-0", 25);
+      commitChange(ownCluster, client, "node_ban", "node-3", "\"reason\"");
       Function<URI, JsonNode> readHistory =
           url ->
               CommandResult.runCommand(
@@ -105,18 +116,7 @@ class RequestSequenceTest {
                   .get("entries");
       JsonNode expected = readHistory.apply(ownCluster.getUrl(0));
       AtomicInteger weight = new AtomicInteger(10);
-      proxy.runBeforeEachRequest(
-          () ->
-              client
-                  .propose(
-                      ownCluster.createProposal(
-                          ownCluster.getMemberKey(0),
-                          "weight_change",
-                          "node-4",
-                          String.valueOf(weight.incrementAndGet()),
-                          600_000),
-                      ApiCluster.TIMEOUT)
-                  .join());
+      proxy.runBeforeEachRequest(() -> setWeight.accept("node-4", weight.incrementAndGet()));
 
       assertEquals(expected, readHistory.apply(proxy.getUrl()));
       assertEquals("in_force", expected.at("/0/status").asText());

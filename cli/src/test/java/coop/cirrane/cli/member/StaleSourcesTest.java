@@ -17,6 +17,7 @@ import coop.cirrane.core.api.HeadResponse;
 import coop.cirrane.core.api.KeySchedule;
 import coop.cirrane.core.api.Notification;
 import coop.cirrane.core.api.NotificationCursor;
+import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -32,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,7 +52,7 @@ class StaleSourcesTest {
 
   private static final ImmutableList<Read> READS =
       ImmutableList.of(
-          new Read("head", "\"ledger_size\":3"),
+          new Read("head", "\"ledger_size\":4"),
           new Read("value --type=dispatch_rule --key=price", "\"value\":\"2\""),
           new Read("keys --type=dispatch_rule", "\"value\":\"2\""),
           new Read("history --type=dispatch_rule --key=price", "\"value\":\"2\""),
@@ -63,9 +65,9 @@ class StaleSourcesTest {
           new Read("weights current", "\"total_weight\":101"),
           new Read("evidence list", "\"proved\""),
           new Read("report --from=2020-01-01 --to=2100-01-01", "\"decision_count\":3"),
-          new Read("export --since=2020-01-01 --format=csv --output=FILE", "\"entry_count\":3"),
-          new Read("export --format=csv --output=FILE", "\"ledger_size\":3"),
-          new Read("audit", "\"ledger_size\":3"));
+          new Read("export --since=2020-01-01 --format=csv --output=FILE", "\"entry_count\":4"),
+          new Read("export --format=csv --output=FILE", "\"ledger_size\":4"),
+          new Read("audit", "\"ledger_size\":4"));
 
   private static final Resources RESOURCES = new Resources();
 
@@ -227,7 +229,7 @@ class StaleSourcesTest {
             new Read("report --from=2020-01-01 --to=" + periodEnd, "\"decision_count\":3"),
             new Read("list --until=" + periodEnd, "weight_change"),
             new Read(
-                "export --format=csv --output=FILE --until=" + periodEnd, "\"entry_count\":3"));
+                "export --format=csv --output=FILE --until=" + periodEnd, "\"entry_count\":4"));
     checkReads(
         reads,
         "--max-age=1h --timeout=4s",
@@ -332,6 +334,23 @@ class StaleSourcesTest {
       CirraneClient reader = cluster.createClient(node.getUrl(), cluster.getUrl(1));
       reader.getSchedules(keys, ApiCluster.TIMEOUT).join();
       assertEquals(3, reader.getSchedules(keys, ApiCluster.TIMEOUT).join().schedules().size());
+    }
+  }
+
+  @Test
+  void aSnapshotThatTheTransitionsDoNotGiveIsRefused() throws IOException {
+    try (FaultyNode node = new FaultyNode(cluster)) {
+      AtomicInteger requestCount = new AtomicInteger();
+      node.editAnswers(
+          "/v1/epochs/1",
+          answer -> {
+            if (requestCount.getAndIncrement() == 0) {
+              answer.withObject("/snapshot/nodes/0").put("weight", 31);
+            }
+          });
+      Epoch epoch = cluster.createClient(node.getUrl()).getEpoch(1, ApiCluster.TIMEOUT).join();
+      assertEquals(101, epoch.snapshot().totalWeight());
+      assertEquals(2, requestCount.get());
     }
   }
 }

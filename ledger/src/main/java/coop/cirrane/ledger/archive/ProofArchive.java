@@ -1,11 +1,11 @@
 package coop.cirrane.ledger.archive;
 
-import coop.cirrane.core.codec.Digest;
-import java.util.List;
 import coop.cirrane.core.api.EntryBallots;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.receipt.ConflictProof;
 import coop.cirrane.core.receipt.RangeReceipt;
+import java.util.List;
 
 /**
  * The proofs of the entries of rules version 4. It is thread-safe, and throws like {@link
@@ -20,7 +20,9 @@ public interface ProofArchive {
   /** Returns the proof of an offense entry or a conflict entry. */
   ConflictProof createConflictProof(long ledgerIndex, Head head, long knownEpoch);
 
-  /** Returns the path from leaf {@code index} to the root of the first {@code size} logged headers. */
+  /**
+   * Returns the path from leaf {@code index} to the root of the first {@code size} logged headers.
+   */
   List<Digest> proveHeader(long index, long size);
 
   /** Returns a decision's counted and late ballots, by the node indexes of its weight epoch. */

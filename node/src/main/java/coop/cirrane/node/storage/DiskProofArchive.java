@@ -1,6 +1,5 @@
 package coop.cirrane.node.storage;
 
-import coop.cirrane.core.codec.Digest;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.cache.Cache;
@@ -9,6 +8,7 @@ import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.Snapshot;

@@ -222,9 +222,9 @@ class ClientTest {
         each -> each.listEntries(range, TIMEOUT),
         "/v1/entries");
     assertRefused(
-        (_, body) -> body.replace("\"weight\":30", "\"weight\":31"),
+        (_, body) -> body.replace("\"epoch\":", "\"epoch\":1"),
         each -> each.getCurrentEpoch(TIMEOUT),
-        "/v1/epochs");
+        "/v1/head");
     TestSupport.waitUntil(
         "node-1 has voted",
         () ->

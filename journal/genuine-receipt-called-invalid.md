@@ -1,0 +1,17 @@
+# Verdicts that a proof does not support
+
+**Found by** model-run tests of a member's work, of the clients, of boards and of the explorer.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| Both verifiers called a genuine receipt invalid if its head preceded `--trusted-head` | The check of the head's epoch threw the exception for a forgery | No verdict, like any other fact that rests on retired keys | Two cases of `test-vectors/version-4/commands.json`, which expected 1 |
+| With a later `time_ms` added to its file, a replaced value was "in force" at that time | The query is not signed, and the answer for a time after the head is a forecast | Both verifiers and `value` print a `condition` | `saved-reads.test.js` |
+| `ballots verify --policy` accepted one instruction of a stranger, for a member that does not exist | Each of the member's zero ballots had enough officers | It requires a ballot | `BoardProcessTest` |
+| `cirrane verify` accepted `"version": "1"` and `"kind": 0`, which verify.js calls invalid | Jackson's default binding coerces | A saved read has a strict form | `saved-reads.test.js` |
+| `cirrane verify` refused a saved history of 51 MB | The token limit of one response applied to the whole file | Each of `proofs` is decoded and counted by itself | `LimitsTest` |
+| `receipt --head` failed with `--trusted-head` if a ballot was of an earlier epoch | The earlier snapshots' paths led to the receipt's own head, and were dropped | `/v1/proofs/header` gives their paths to the given head | `ReceiptCommandsTest` |
+
+Refusing a forecast would break `value --at` for scheduled prices. A receipt route for a given height would need that block's finalization, which a node need not have.
+
+**What remains.** A receipt of rules versions 1 to 3, or a page, whose transitions start after the genesis is still invalid rather than unjudged, as published vectors say.
+verify.js gives no verdict above 8 million JSON values, and `--output` does not check that.
