@@ -182,7 +182,11 @@ class BucketCommandsTest {
     mirror.awaitHeight(41);
     assertEquals(200, mirror.get(target).statusCode());
     assertEquals(
-        41, runCommand("audit", "--node", mirror.getUrl()).getJson().get("block_count").asInt());
+        41,
+        runCommand("audit", "--node", mirror.getUrl(), "--max-age=36500d")
+            .getJson()
+            .get("block_count")
+            .asInt());
   }
 
   @Test

@@ -395,6 +395,7 @@ class MirrorSourcesTest {
             "2020-01-01",
             "--to",
             "2100-01-01",
+            "--max-age=36500d",
             "--limit",
             5,
             "--node",
@@ -409,7 +410,7 @@ class MirrorSourcesTest {
         "the counts from ledger index 1000 on, and the late ballots",
         stored.remove("unproved").asText());
     assertEquals("the late ballots", recounted.remove("unproved").asText());
-    assertEquals(recounted, stored);
+    assertEquals(recounted.without("head_age_ms"), stored.<ObjectNode>without("head_age_ms"));
     assertEquals(1_350, stored.get("decision_count").asInt());
   }
 

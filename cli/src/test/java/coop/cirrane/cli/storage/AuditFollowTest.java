@@ -293,7 +293,8 @@ class AuditFollowTest {
     Path genesis = directory.resolve("genesis.json");
     Json.writeFile(genesis, network.genesis());
     CommandResult result =
-        CommandResult.runCommand("audit", "--node", startNode(chain), "--genesis", genesis);
+        CommandResult.runCommand(
+            "audit", "--node", startNode(chain), "--genesis", genesis, "--max-age=36500d");
     assertEquals(0, result.exitCode(), result.toString());
     assertEquals(
         chain.getState().height(),

@@ -224,7 +224,7 @@ class StorageCommandsTest {
         snapshotFile);
     runCommand(2, "verify", VECTORS.resolve("valid/receipt-unanimous.json"), "--head", headFile);
     runCommand(
-        1,
+        2,
         "verify",
         VECTORS.resolve("valid/receipt-unanimous.json"),
         "--trusted-head",
