@@ -3,6 +3,7 @@ package coop.cirrane.testbed.devnet;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
+import com.google.common.io.MoreFiles;
 import coop.cirrane.node.config.NodeInitializer;
 import java.io.Closeable;
 import java.io.IOException;
@@ -44,6 +45,12 @@ public final class HostNodes {
     for (DevnetNode node : nodes) {
       NodeInitializer.createJournal(supervisor.getStateDirectory().getDataDirectory(node.nodeId()));
     }
+  }
+
+  /** Deletes all that the node has written. Requires that it has no process. */
+  public void deleteData(DevnetNode node) throws IOException {
+    MoreFiles.deleteDirectoryContents(
+        supervisor.getStateDirectory().getDataDirectory(node.nodeId()));
   }
 
   /** Starts the nodes that have no process. In a layout, each gets one core. */

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -109,8 +110,8 @@ final class GeneratorRole {
         threads.add(log.startTask(step.name(), () -> offerLoad(shard, step)));
         if (step.fault() == Step.Fault.FLOOD) {
           threads.add(log.startTask(step.name(), () -> offerFlood(shard, step)));
-        } else if (step.fault() == Step.Fault.EPOCH_CHANGE && host.equals(generators.getFirst())) {
-          threads.add(log.startTask(step.name(), () -> changeWeight(shard, step)));
+        } else if (step.changesWeights() && host.equals(generators.getFirst())) {
+          threads.add(log.startTask(step.name(), () -> changeWeights(shard, step)));
         }
       }
       RunLog.joinAll(threads);
@@ -175,26 +176,40 @@ final class GeneratorRole {
     return outputDirectory.resolve(name + "." + host.name() + RECORDING_SUFFIX);
   }
 
-  /** A change by 1 keeps the tallies of the delayed pattern, and never exceeds the weight limit. */
-  private void changeWeight(Shard shard, Step step) throws InterruptedException {
+  /**
+   * A change by 1 keeps the tallies of the delayed pattern, and never exceeds the weight limit. So
+   * further nodes get their present weights, which costs the ledger as much as new ones.
+   */
+  private void changeWeights(Shard shard, Step step) throws InterruptedException {
     Timetable.sleepUntil(step.getFaultStartMs());
-    WeightTable.Row node = timetable.listAffectedNodes(step).getFirst();
-    int weight = shard.fetchWeight(node.nodeId(), Timetable.PROPOSAL_TIMEOUT).join();
-    int otherWeight = node.weight() == Limits.MAX_WEIGHT ? node.weight() - 1 : node.weight() + 1;
-    int newWeight = weight == node.weight() ? otherWeight : node.weight();
-    Outcome outcome =
-        shard
-            .propose(
-                ProposalType.WEIGHT_CHANGE,
-                node.nodeId(),
-                Integer.toString(newWeight),
-                Timetable.PROPOSAL_TIMEOUT)
-            .join()
-            .outcome();
-    checkState(
-        outcome == Outcome.PASSED,
-        "the weight change is %s, expected passed",
-        Json.toName(outcome));
-    log.addFault(step, "changed the weight of " + node.nodeId() + " to " + newWeight);
+    List<WeightTable.Row> nodes = timetable.listAffectedNodes(step);
+    WeightTable.Row first = nodes.getFirst();
+    int weight = shard.fetchWeight(first.nodeId(), Timetable.PROPOSAL_TIMEOUT).join();
+    int otherWeight = first.weight() == Limits.MAX_WEIGHT ? first.weight() - 1 : first.weight() + 1;
+    int firstWeight = weight == first.weight() ? otherWeight : first.weight();
+    nodes.stream()
+        .map(
+            node ->
+                changeWeight(shard, step, node, node.equals(first) ? firstWeight : node.weight()))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  private CompletableFuture<Void> changeWeight(
+      Shard shard, Step step, WeightTable.Row node, int weight) {
+    return shard
+        .propose(
+            ProposalType.WEIGHT_CHANGE,
+            node.nodeId(),
+            Integer.toString(weight),
+            Timetable.PROPOSAL_TIMEOUT)
+        .thenAccept(
+            receipt -> {
+              checkState(
+                  receipt.outcome() == Outcome.PASSED,
+                  "the weight change is %s, expected passed",
+                  Json.toName(receipt.outcome()));
+              log.addFault(step, "changed the weight of " + node.nodeId() + " to " + weight);
+            });
   }
 }

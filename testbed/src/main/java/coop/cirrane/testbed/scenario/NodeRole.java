@@ -12,6 +12,7 @@ import coop.cirrane.testbed.devnet.HostNodes;
 import coop.cirrane.testbed.devnet.NodeProber;
 import coop.cirrane.testbed.devnet.NodeProcess;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -79,6 +80,16 @@ record NodeRole(
         holdFault(step, "paused", nodes);
         restartNode(step, nodes.getFirst(), NodeProcess.Signal.KILL);
       }
+      case POWER_LOSS, MASS_RESTART -> {
+        host.signalNodes(NodeProcess.Signal.KILL, nodes);
+        for (DevnetNode node : nodes) {
+          if (timetable.listWipedNodeIds(step).contains(node.nodeId())) {
+            host.deleteData(node);
+          }
+        }
+        holdFault(step, "killed", nodes);
+        startAndMeasure(step, nodes);
+      }
       default -> {}
     }
   }
@@ -137,23 +148,41 @@ record NodeRole(
     }
   }
 
-  /** A node is ready once its fence is final, and signs ballots from then on. */
   private void restartNode(Step step, DevnetNode node, NodeProcess.Signal signal)
       throws IOException, InterruptedException {
     host.signalNodes(signal, List.of(node));
+    startAndMeasure(step, List.of(node));
+  }
+
+  /** A node is ready once its fence is final, and signs ballots from then on. */
+  private void startAndMeasure(Step step, List<DevnetNode> nodes)
+      throws IOException, InterruptedException {
     try (NodeProber prober = new NodeProber(genesis)) {
       long startMs = System.currentTimeMillis();
-      host.startNodes(List.of(node));
-      while (prober.probeNode(node).join().filter(NodeProber::isReady).isEmpty()) {
+      host.startNodes(nodes);
+      List<DevnetNode> waiting = new ArrayList<>(nodes);
+      while (!waiting.isEmpty()) {
         if (System.currentTimeMillis() - startMs > Timetable.PROPOSAL_TIMEOUT.toMillis()) {
           throw new IOException(
-              "%s is not ready %d s after its start"
-                  .formatted(node.nodeId(), Timetable.PROPOSAL_TIMEOUT.toSeconds()));
+              "not ready %d s after the start: %s"
+                  .formatted(
+                      Timetable.PROPOSAL_TIMEOUT.toSeconds(),
+                      Lists.transform(waiting, DevnetNode::nodeId)));
         }
         Thread.sleep(READINESS_POLL_MS);
+        for (DevnetNode node : List.copyOf(waiting)) {
+          if (prober.probeNode(node).join().filter(NodeProber::isReady).isPresent()) {
+            waiting.remove(node);
+            log.addMeasurement(
+                step,
+                timetable.listWipedNodeIds(step).contains(node.nodeId())
+                    ? RunLog.Kind.WIPED_START_MS
+                    : RunLog.Kind.START_MS,
+                node.nodeId(),
+                System.currentTimeMillis() - startMs);
+          }
+        }
       }
-      log.addMeasurement(
-          step, RunLog.Kind.START_MS, node.nodeId(), System.currentTimeMillis() - startMs);
     }
   }
 

@@ -34,6 +34,8 @@ final class RunLog {
     ERROR,
     /** The milliseconds from the start of a node until it is ready. */
     START_MS,
+    /** The same for a node that starts with an empty disk. */
+    WIPED_START_MS,
     /** The bytes that a node wrote to its disk during the step. */
     WRITTEN_BYTES
   }

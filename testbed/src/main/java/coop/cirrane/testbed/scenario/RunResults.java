@@ -118,6 +118,10 @@ record RunResults(
       }
       result.put(
           "recovery_ms", report.computeRecoveryMs(endMs, ScenarioReport.REQUIRED_UNANIMOUS_MS));
+    } else if (step.killsManyNodes()) {
+      long endMs = step.getFaultEndMs() - step.startMs();
+      result.put(
+          "recovery_ms", report.computeRecoveryMs(endMs, ScenarioReport.REQUIRED_UNANIMOUS_MS));
     } else if (name.equals(Step.AFTER_OVERLOAD)) {
       result.put("recovery_ms", report.computeRecoveryMs(0, ScenarioReport.REQUIRED_DELAYED_MS));
     }
@@ -139,7 +143,7 @@ record RunResults(
     if (result.path("latency_origin").asText().equals("submission")) {
       problems.add(name + ": an answer log is missing, so latency counts from the submission");
     }
-    if (step.fault() == Step.Fault.EPOCH_CHANGE && result.path("epoch_count").asInt() < 2) {
+    if (step.changesWeights() && result.path("epoch_count").asInt() < 2) {
       problems.add(name + ": no epoch changed during the load");
     }
     boolean needsEvent = step.fault() != Step.Fault.NONE && step.fault() != Step.Fault.FLOOD;

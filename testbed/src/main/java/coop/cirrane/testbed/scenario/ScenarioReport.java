@@ -40,6 +40,7 @@ final class ScenarioReport {
     addLatency(3, "delayed", REQUIRED_DELAYED_MS, 300);
     addField(4, "delayed", "p99 of expiry delay, ms", "/expiry_delay_ms/p99", 500, 250);
     addField(5, "epoch-change", "longest gap, ms", "/max_receipt_interval_ms", 500, 200);
+    addField(5, "weight-changes", "longest gap, ms", "/max_receipt_interval_ms", 1_000, 500);
     List<String> pauses =
         List.of("pause-unanimous", "pause-blocs", "pause-independent", "pause-delayed");
     pauses.forEach(step -> addLatency(6, step, 750, 500));
@@ -71,6 +72,25 @@ final class ScenarioReport {
     }
     addSyncDelay();
     addWrittenBytes();
+    addStartTime(23, "power-loss", "nodes", RunLog.Kind.START_MS, 15_000, 8_000);
+    addField(23, "power-loss", "start to recovery, ms", "/recovery_ms", 35_000, 15_000);
+    addStartTime(24, "mass-restart", "intact nodes", RunLog.Kind.START_MS, 25_000, 12_000);
+    addStartTime(24, "mass-restart", "wiped nodes", RunLog.Kind.WIPED_START_MS, 45_000, 20_000);
+  }
+
+  /** A node that never became ready has no measurement, and is among the run's problems. */
+  private void addStartTime(
+      int scenario, String step, String subject, RunLog.Kind kind, int required, int goal) {
+    long[] timesMs = results.streamMeasurements(step, kind).sorted().toArray();
+    addFigure(
+        scenario,
+        step,
+        "from the start until 90% of the " + subject + " are ready, ms",
+        timesMs.length == 0
+            ? OptionalDouble.empty()
+            : OptionalDouble.of((double) timesMs[Math.ceilDiv(9 * timesMs.length, 10) - 1]),
+        required,
+        goal);
   }
 
   private void addSyncDelay() {

@@ -41,7 +41,13 @@ record Step(
     /** The heaviest node pauses, and is then killed and started. */
     RESTART(0.025, 0.775),
     /** One node after another is stopped and started, heaviest first. */
-    ROLLING_RESTART(0, 1);
+    ROLLING_RESTART(0, 1),
+    /** Like {@link #EPOCH_CHANGE}, and further proposals set the next heaviest weights again. */
+    WEIGHT_CHANGES(0.4, 0.4),
+    /** All nodes are killed, and start again. */
+    POWER_LOSS(0.125, 0.25),
+    /** Every fourth node by weight is killed, and a third of those start with empty disks. */
+    MASS_RESTART(0.1, 0.35);
 
     private final double startFraction;
     private final double endFraction;
@@ -50,6 +56,14 @@ record Step(
       this.startFraction = startFraction;
       this.endFraction = endFraction;
     }
+  }
+
+  boolean changesWeights() {
+    return fault == Fault.EPOCH_CHANGE || fault == Fault.WEIGHT_CHANGES;
+  }
+
+  boolean killsManyNodes() {
+    return fault == Fault.POWER_LOSS || fault == Fault.MASS_RESTART;
   }
 
   /** Returns whether the step searches for the highest rate, and so may overload the network. */

@@ -20,6 +20,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /**
  * The times of a run. Every host computes the same ones from the same options, so no host needs to
@@ -45,13 +46,20 @@ record Timetable(
   private static final int BACKLOG_SECONDS = 30;
   private static final int OVERLOAD_FACTOR = 3;
   private static final double STALLED_FRACTION = 0.01;
+  private static final int WEIGHT_CHANGE_COUNT = 40;
   private static final long STALL_MS = 1_000;
   private static final int RESTART_INTERVAL_SECONDS = 15;
   private static final Set<Fault> COMMAND_FAULTS =
       Set.of(Fault.DELAY, Fault.PARTITION, Fault.SLOW_SYNC);
 
   /** Their steps are long, and run only if {@code --steps} names them. */
-  private static final Set<Fault> OPTIONAL_FAULTS = Set.of(Fault.RESTART, Fault.ROLLING_RESTART);
+  private static final Set<Fault> OPTIONAL_FAULTS =
+      Set.of(
+          Fault.RESTART,
+          Fault.ROLLING_RESTART,
+          Fault.WEIGHT_CHANGES,
+          Fault.POWER_LOSS,
+          Fault.MASS_RESTART);
 
   /** When a proposal without a receipt fails, in every step. */
   static final Duration PROPOSAL_TIMEOUT = Duration.ofSeconds(70);
@@ -94,8 +102,11 @@ record Timetable(
             new Template("pause-independent", VotePattern.INDEPENDENT, rate, Fault.PAUSE, 50, 2),
             new Template("flood", unanimous, rate, Fault.FLOOD, 25, 2),
             new Template("partition", unanimous, rate, Fault.PARTITION, 100, 2),
+            new Template("power-loss", unanimous, rate, Fault.POWER_LOSS, 80, 2),
+            new Template("mass-restart", VotePattern.INDEPENDENT, rate, Fault.MASS_RESTART, 120, 2),
             new Template("delayed", delayed, rate, Fault.NONE, 105, 0),
             new Template("epoch-change", delayed, rate, Fault.EPOCH_CHANGE, 25, 7),
+            new Template("weight-changes", delayed, rate, Fault.WEIGHT_CHANGES, 25, 7),
             new Template("pause-delayed", delayed, rate, Fault.PAUSE, 50, 12),
             new Template("restart", delayed, rate, Fault.RESTART, 240, 12),
             new Template(
@@ -188,16 +199,29 @@ record Timetable(
         switch (step.fault()) {
           case PAUSE, THROTTLE -> 3;
           case DELAY, EPOCH_CHANGE, RESTART -> 1;
-          case SLOW_SYNC, ROLLING_RESTART -> weights.rows().size();
+          case WEIGHT_CHANGES -> WEIGHT_CHANGE_COUNT;
+          case SLOW_SYNC, ROLLING_RESTART, POWER_LOSS, MASS_RESTART -> weights.rows().size();
           case NONE, KILL_LEADER, STALL, FLOOD, PARTITION -> 0;
         };
-    return weights.rows().stream()
-        .sorted(
-            Comparator.comparingInt(WeightTable.Row::weight)
-                .reversed()
-                .thenComparing(WeightTable.Row::nodeId))
-        .limit(count)
-        .toList();
+    List<WeightTable.Row> heaviest =
+        weights.rows().stream()
+            .sorted(
+                Comparator.comparingInt(WeightTable.Row::weight)
+                    .reversed()
+                    .thenComparing(WeightTable.Row::nodeId))
+            .limit(count)
+            .toList();
+    return step.fault() == Fault.MASS_RESTART
+        ? IntStream.range(0, count / 4).mapToObj(index -> heaviest.get(4 * index + 3)).toList()
+        : heaviest;
+  }
+
+  /** Returns the affected nodes that lose their disks. */
+  List<String> listWipedNodeIds(Step step) {
+    return step.fault() == Fault.MASS_RESTART
+        ? Lists.transform(
+            Lists.partition(listAffectedNodes(step), 3), rows -> rows.getFirst().nodeId())
+        : List.of();
   }
 
   /** Returns the planned stops of nodes in order, in milliseconds since the step's start. */
@@ -205,7 +229,8 @@ record Timetable(
     long fromMs = step.getFaultStartMs() - step.startMs();
     long toMs = step.getFaultEndMs() - step.startMs();
     List<Outages.Outage> outages = new ArrayList<>();
-    if (EnumSet.of(Fault.PAUSE, Fault.PARTITION, Fault.RESTART).contains(step.fault())) {
+    if (EnumSet.of(Fault.PAUSE, Fault.PARTITION, Fault.RESTART).contains(step.fault())
+        || step.killsManyNodes()) {
       listAffectedNodes(step)
           .forEach(node -> outages.add(new Outages.Outage(node.nodeId(), fromMs, toMs)));
     } else if (step.fault() == Fault.ROLLING_RESTART) {

@@ -138,13 +138,15 @@ class ScenariosTest {
           runSteps(
               network,
               "delayed",
-              "delayed,epoch-change,pause-delayed,overload,after-overload,peak-delayed-40,peak-40"));
+              "delayed,epoch-change,weight-changes,pause-delayed,overload,after-overload,peak-delayed-40,peak-40"));
+      reports.add(runSteps(network, "all-killed", "power-loss"));
+      reports.add(runSteps(network, "wiped", "mass-restart"));
     } finally {
       runCommand("devnet", "kill", "--dir", network, "all");
     }
     List<JsonNode> steps =
         reports.valueStream().flatMap(report -> report.path("steps").valueStream()).toList();
-    assertEquals(22, steps.size(), reports.toString());
+    assertEquals(25, steps.size(), reports.toString());
     for (JsonNode step : steps) {
       assertEquals(0, step.path("wrong").asInt(-1), step.toString());
       if (!step.path("step").asText().endsWith(GeneratorRole.FLOOD_SUFFIX)) {
@@ -153,7 +155,7 @@ class ScenariosTest {
     }
     assertTrue(reports.findValues("ballots_per_s").stream().anyMatch(rate -> rate.asInt() > 0));
     assertEquals(
-        List.of(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 12, 13, 14, 15, 16, 17, 19, 20, 21, 22),
+        List.of(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 12, 13, 14, 15, 16, 17, 19, 20, 21, 22, 23, 24),
         reports.findValues("scenario").stream().map(JsonNode::asInt).distinct().sorted().toList());
     assertEquals(
         List.of(21, 22),
@@ -162,6 +164,12 @@ class ScenariosTest {
             .path("figures")
             .valueStream()
             .filter(figure -> figure.path("scenario").asInt() > 17 && figure.hasNonNull("measured"))
+            .map(figure -> figure.path("scenario").asInt())
+            .toList());
+    assertEquals(
+        List.of(23, 23, 24),
+        reports.findParents("scenario").stream()
+            .filter(figure -> figure.path("scenario").asInt() > 22 && figure.hasNonNull("measured"))
             .map(figure -> figure.path("scenario").asInt())
             .toList());
     List<String> events = reports.findValuesAsText("event");
