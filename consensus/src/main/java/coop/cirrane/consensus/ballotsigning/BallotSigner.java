@@ -226,6 +226,15 @@ public final class BallotSigner {
     }
   }
 
+  /**
+   * Returns whether the keys are one voter's and the journal is another's, so nothing is signed.
+   */
+  public boolean hasJournalOfOtherVoter() {
+    return !isVoter
+        && history.getVoterNumber() != -1
+        && verifiedEpoch.snapshot().nodes().stream().anyMatch(this::hasOwnKeys);
+  }
+
   private boolean hasOwnKeys(NodeInfo node) {
     return node.ed25519Key().equals(ed25519Key.getPublicKey())
         && node.blsKey().equals(blsKey.getPublicKey());

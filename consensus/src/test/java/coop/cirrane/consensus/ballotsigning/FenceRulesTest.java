@@ -4,6 +4,7 @@ import static coop.cirrane.consensus.ballotsigning.BallotSignerFixture.assertRef
 import static coop.cirrane.consensus.ballotsigning.BallotSignerFixture.parseChoices;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -222,8 +223,14 @@ class FenceRulesTest {
   @Test
   void theKeysOfAnotherVoterNeitherUseNorClearTheJournal() {
     signYesOnNumberZero();
+    assertFalse(fixture.signer.hasJournalOfOtherVoter());
+    assertFalse(new BallotSignerFixture(RulesVersion.THIRD).signer.hasJournalOfOtherVoter());
+    fixture.keyId = "rotated";
+    fixture.restart();
+    assertFalse(fixture.signer.hasJournalOfOtherVoter());
     fixture.keyId = TestNetwork.getNodeId(3);
     fixture.restart();
+    assertTrue(fixture.signer.hasJournalOfOtherVoter());
     assertRefused(Reason.NOT_A_VOTER, fixture.process(new BallotRequest.SignFence(Digest.ZERO)));
     fixture.compactJournal();
 

@@ -1,5 +1,6 @@
 package coop.cirrane.node.signer;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import coop.cirrane.consensus.ballotsigning.BallotJournalRecord;
@@ -62,6 +63,11 @@ public final class JournaledSigners implements AutoCloseable {
       ballotSigner =
           new BallotSigner(
               genesis, scheme, ed25519Key, blsKey, JournaledSigners::drawNonce, journal, store);
+      checkArgument(
+          !ballotSigner.hasJournalOfOtherVoter(),
+          "%s is the journal of another node than the one with these signing keys; use this node's"
+              + " keys, or move the journal away if the directory is a copy of another node's",
+          journalFile);
       voteSigner = new Signer(ed25519Key, blsKey, journal.getVoteJournal());
       // The first call rewrites the journal, and so syncs what only the page cache held.
       var _ = process(List.of(), List.of());

@@ -147,6 +147,30 @@ public final class JournaledSignersTest {
     assertTrue(message.contains("is for ledger " + Digest.ZERO), message);
   }
 
+  @Test
+  void refusesTheJournalOfAnotherVoterAndLeavesItUnchanged() throws IOException {
+    try (SignersFixture fixture = new SignersFixture(directory)) {
+      fixture.close();
+      byte[] journal = Files.readAllBytes(fixture.journalFile);
+      String otherId = TestNetwork.getNodeId(0);
+      String message =
+          assertThrows(
+                  IllegalArgumentException.class,
+                  () ->
+                      new JournaledSigners(
+                          fixture.network.genesis(),
+                          fixture.scheme,
+                          fixture.network.getEd25519Signer(otherId),
+                          fixture.network.getBlsSigner(otherId),
+                          fixture.journalFile,
+                          fixture.choiceDirectory))
+              .getMessage();
+      assertTrue(message.contains("signing.journal is the journal of another node"), message);
+      assertArrayEquals(journal, Files.readAllBytes(fixture.journalFile));
+      fixture.restart();
+    }
+  }
+
   /** The operators go back to a backup, so number 0 belongs to another proposal. */
   @Test
   void aStoreWithoutItsJournalIsSetAside() throws IOException {
