@@ -17,14 +17,16 @@
 **Fix.**
 
 - The backfill pauses at that reserve, after its first response: that one tells the pruner and the tier which blocks the old state needs.
-- During a pause, the node prunes every 3 s. It deletes an orphan once each of its blocks is pruned, or is synced in the log with the same hash. Otherwise the retained period would need its space twice.
+- During a pause, the node prunes every 3 s. It deletes the orphans up to its checkpoint if over a third of the weight confirms the history.
+  The first version kept each orphan until the backfill had stored its blocks again. On the 280 MB volume, the node then ran, but its backfill stayed at block 841 of 2,269: the orphans are the newest blocks, and come last.
 - A node with retention or a tier that starts without history takes a checkpoint from a lag of 2,000 entries on, so that the history arrives through the backfill.
 - The tier checks an object as a stream. Only an upload and an adoption need the temporary file.
 - The repair of archived segments pauses too, and so does a mirror whose tier has a backlog.
 
 **Cost.** One `statvfs` and two RocksDB properties per response of about 1 MiB. A node whose history does not fit now runs with a gap and a warning, where it used to exit.
 
-**Limit.** If no peer delivers a checkpoint, the catch-up is unbounded as before. The backfill needs space for the blocks between the opening of a proposal and its deadline.
+**Limit.** If no peer delivers a checkpoint, the catch-up is unbounded as before. The backfill needs space for the blocks between the opening of a proposal and its deadline, as the node did at that time.
+On a smaller disk it stays paused, and no newer block is pruned.
 
-**Tests.** `LedgerSyncTest.backfillsOnlyOneResponseUntilTheDiskHasSpace`, `CheckpointCrashTest.deletesAnOrphanOnlyAfterTheBackfillHasStoredItsBlocks`, `ArchiveTierTest.checksAKnownObjectWithoutLocalSpace`
+**Tests.** `LedgerSyncTest.backfillsOnlyOneResponseUntilTheDiskHasSpace`, `CheckpointCrashTest.deletesOnlyTheOrphansWhoseBlocksPeersConfirm`, `ArchiveTierTest.checksAKnownObjectWithoutLocalSpace`
 and `refillsAnEmptiedArchiveWithinTheFreeSpace`. Each fails without its part of the fix. The choice of a checkpoint was run on real nodes only, and the mirror's pause has no test.

@@ -1,18 +1,19 @@
 package coop.cirrane.node.storage;
 
-import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.crypto.SignatureScheme;
-import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.node.objectstore.ArchiveWaits;
+import coop.cirrane.node.storage.segment.OrphanFiles;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -20,7 +21,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -194,34 +194,20 @@ public final class StorageMaintenance implements AutoCloseable {
     }
   }
 
-  /** The orphans of a lost index hold the blocks that the backfill stores again. */
+  /**
+   * The orphans of a lost index can fill the disk before the backfill reaches their blocks. Like
+   * pruned blocks, they are deleted if an honest node holds them.
+   */
   void freeSpaceForBackfill(long wallTimeMs) throws IOException {
-    storage
-        .getLog()
-        .getOrphans()
-        .deleteRedundantFiles(
-            storage.getStore().getContiguousHeight(),
-            this::isRedundantRecord,
-            // A start drops the backfilled blocks that the index lacks.
-            () -> storage.getDatabase().flush(true));
+    OrphanFiles orphans = storage.getLog().getOrphans();
+    long lastHeight = storage.getStore().getManifest().getLastMissing().height();
+    List<Path> paths = orphans.listFilesUpTo(lastHeight);
+    if (!paths.isEmpty() && holders.queryConfirmedHeight(lastHeight, 1) >= lastHeight) {
+      orphans.deleteFiles(paths);
+    }
     if (retention.isPresent()) {
       pruneHistory(retention.get(), wallTimeMs);
     }
-  }
-
-  private boolean isRedundantRecord(long height, byte @Nullable [] record) {
-    DiskLedgerStore store = storage.getStore();
-    return height <= store.getManifest().pruned().height()
-        || store
-            .findIntactBlock(height)
-            .filter(
-                block ->
-                    record == null
-                        || ArchivedBlock.readWithoutResults(new ByteReader(record))
-                            .block()
-                            .hash()
-                            .equals(block.hash()))
-            .isPresent();
   }
 
   /** Both this node's clock and the ledger's must have passed the period. */

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import coop.cirrane.ledger.InMemoryLedgerStore;
 import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.checkpoint.HistoryBackfill;
@@ -121,25 +122,28 @@ class CheckpointCrashTest {
   }
 
   @Test
-  void deletesAnOrphanOnlyAfterTheBackfillHasStoredItsBlocks() throws Exception {
-    RandomLedger ledger = RandomLedger.create(4, 90);
-    ledger.openFilledStorage(directory).close();
-    List<Path> files = TestFiles.listSegments(directory);
-    assertTrue(files.size() >= 4);
-    long thirdHeight =
-        SegmentFile.listFiles(files.getFirst().getParent()).keySet().stream().toList().get(2);
-    Files.delete(files.getFirst());
-    LedgerStorage.deleteDirectory(directory.resolve(LedgerStorage.INDEX_DIRECTORY));
-    try (LedgerStorage storage = ledger.openStorage(directory);
+  void deletesOnlyTheOrphansWhoseBlocksPeersConfirm() throws Exception {
+    RandomLedger ledger = RandomLedger.create(4, 60);
+    Path data = directory.resolve("data");
+    InMemoryLedgerStore checkpointSource = ledger.getChain().store().copy();
+    long checkpointHeight = ledger.getHeight();
+    ledger.addBlocks(30);
+    ledger.openFilledStorage(data).close();
+    long secondHeight = SegmentFile.listFiles(data.resolve("segments")).higherKey(1L);
+    Files.delete(TestFiles.listSegments(data).getFirst());
+    LedgerStorage.deleteDirectory(data.resolve(LedgerStorage.INDEX_DIRECTORY));
+    try (LedgerStorage storage = ledger.openStorage(data);
+        LedgerStorage peer = ledger.openStorage(directory.resolve("peer"));
         StorageMaintenance maintenance =
-            TestRepairs.createMaintenance(storage, ledger.getNetwork().scheme(), storage)) {
-      importCheckpoint(ledger, storage);
-      for (long height : List.of(thirdHeight - 2, thirdHeight - 1)) {
-        assertThrows(Crash.class, () -> runBackfill(ledger, storage, height));
+            TestRepairs.createMaintenance(storage, ledger.getNetwork().scheme(), peer)) {
+      SampleLedger.importCheckpoint(checkpointSource, storage);
+      for (long peerHeight : List.of(checkpointHeight - 1, ledger.getHeight())) {
+        ledger.copyBlocks(peer.getLedger(), peerHeight);
         maintenance.freeSpaceForBackfill(0);
         assertEquals(
-            height < thirdHeight - 1, storage.getStore().findOrphanedBlock(height).isPresent());
-        assertTrue(storage.getStore().findOrphanedBlock(thirdHeight).isPresent());
+            peerHeight < checkpointHeight,
+            storage.getStore().findOrphanedBlock(secondHeight).isPresent());
+        assertTrue(storage.getStore().findOrphanedBlock(checkpointHeight + 1).isPresent());
       }
     }
   }

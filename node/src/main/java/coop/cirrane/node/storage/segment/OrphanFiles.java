@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -75,45 +74,37 @@ public final class OrphanFiles {
     DurableFiles.syncParent(segment);
   }
 
-  /**
-   * Deletes each file that starts at or before {@code maxHeight}, and all of whose records {@code
-   * isRedundant} accepts. A damaged record is null. {@code syncCopies} runs before a deletion.
-   */
-  public void deleteRedundantFiles(
-      long maxHeight, BiPredicate<Long, byte @Nullable []> isRedundant, Runnable syncCopies)
-      throws IOException {
-    for (Path path : listPaths(maxHeight)) {
-      if (isRedundantFile(path, isRedundant)) {
-        syncCopies.run();
-        deleteFile(path);
-        LOG.info("Deleted {}, whose blocks are stored again or pruned", path);
+  /** Returns the files that hold no record above {@code maxHeight}. */
+  public synchronized List<Path> listFilesUpTo(long maxHeight) {
+    List<Path> paths = new ArrayList<>();
+    for (var entry : pathsByFirstHeight.headMap(maxHeight, true).entrySet()) {
+      for (Path path : entry.getValue()) {
+        try (SegmentFile file = new SegmentFile(path, entry.getKey())) {
+          int count = file.readSealedCount();
+          if (count < 0) {
+            SegmentFile.Scan scan = scanFile(path, file);
+            count = scan.hasReadFailure() ? SegmentFile.MAX_RECORD_COUNT : scan.count();
+          }
+          if (entry.getKey() + count - 1 <= maxHeight) {
+            paths.add(path);
+          }
+        } catch (IOException _) {
+          // The file is unreadable, or the operator has deleted it.
+        }
       }
+    }
+    return paths;
+  }
+
+  public void deleteFiles(List<Path> paths) throws IOException {
+    for (Path path : paths) {
+      Files.deleteIfExists(path);
+      removePath(path);
+      LOG.info("Deleted {} to free disk space; other nodes hold its blocks", path);
     }
   }
 
-  private synchronized List<Path> listPaths(long maxHeight) {
-    return pathsByFirstHeight.headMap(maxHeight, true).values().stream()
-        .flatMap(List::stream)
-        .toList();
-  }
-
-  private boolean isRedundantFile(Path path, BiPredicate<Long, byte @Nullable []> isRedundant) {
-    long firstHeight = SegmentFile.parseFirstHeight(path);
-    try (SegmentFile file = new SegmentFile(path, firstHeight)) {
-      SegmentFile.Scan scan = scanFile(path, file);
-      boolean isAccepted = !scan.hasReadFailure();
-      for (int index = scan.count() - 1; isAccepted && index >= 0; index--) {
-        long height = firstHeight + index;
-        isAccepted = isRedundant.test(height, file.readPayload(scan.offsets()[index], height));
-      }
-      return isAccepted;
-    } catch (IOException _) {
-      return false; // The file is unreadable, or the operator has deleted it.
-    }
-  }
-
-  private synchronized void deleteFile(Path path) throws IOException {
-    Files.deleteIfExists(path);
+  private synchronized void removePath(Path path) {
     scans.remove(path);
     getPaths(path).remove(path);
     pathsByFirstHeight.remove(SegmentFile.parseFirstHeight(path), List.of());
@@ -145,7 +136,7 @@ public final class OrphanFiles {
     return lastHeight;
   }
 
-  private synchronized SegmentFile.Scan scanFile(Path path, SegmentFile file) throws IOException {
+  private SegmentFile.Scan scanFile(Path path, SegmentFile file) throws IOException {
     SegmentFile.Scan scan = scans.get(path);
     if (scan == null) {
       scan = file.scan();
