@@ -47,8 +47,7 @@ public final class Editor {
   /** Returns why {@link #put} is forbidden, if it is. The text is part of the ledger's rules. */
   public Optional<String> checkPut(String type, ByteBuffer key, OptionalLong effectiveMs) {
     return effectiveMs.orElse(timestampMs) > timestampMs
-            && getEdit(type, key).countScheduledBefore(effectiveMs.getAsLong(), timestampMs)
-                >= ValueMap.MAX_SCHEDULED_VERSIONS
+            && getEdit(type, key).isScheduleFull(effectiveMs.getAsLong(), timestampMs)
         ? Optional.of(
             "a key already has " + ValueMap.MAX_SCHEDULED_VERSIONS + " scheduled versions")
         : Optional.empty();

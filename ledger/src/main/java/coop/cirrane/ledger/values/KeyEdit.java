@@ -1,6 +1,7 @@
 package coop.cirrane.ledger.values;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import coop.cirrane.core.proposal.ValueSchedule;
 import coop.cirrane.core.values.ValueVersion;
@@ -15,11 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One block's writes to one key. It reads the key's rows only if scheduled versions need it. A
- * block can write thousands of keys with 400 versions each, so it keeps only their start times.
+ * block can write thousands of keys with 400 versions each, so it keeps at most their start times.
  */
 final class KeyEdit {
-  private static final long[] NO_STARTS = {};
-
   final byte[] mapKey;
   private final @Nullable LeafSummary storedLeaf;
   private final RowSource rows;
@@ -30,7 +29,10 @@ final class KeyEdit {
   /** The scheduled writes since then, each as a record of one version. Null if there is none. */
   private @Nullable List<KeyRecord> scheduledWrites;
 
-  /** The starts after the block's time, ascending. Null until the stored ones are read. */
+  /** 0 until the stored record is read. */
+  private int maxStoredEarlierCount;
+
+  /** The starts after the block's time, ascending. Null until the key may be at its limit. */
   private long @Nullable [] scheduledStartsMs;
 
   KeyEdit(byte[] mapKey, @Nullable LeafSummary storedLeaf, RowSource rows) {
@@ -49,9 +51,29 @@ final class KeyEdit {
         : new KeyVersion(storedLeaf.version(), storedLeaf.ledgerIndex());
   }
 
-  /** Counts the versions that start after {@code timestampMs} and before {@code startMs}. */
-  int countScheduledBefore(long startMs, long timestampMs) {
-    long[] startsMs = getScheduledStarts(timestampMs);
+  /**
+   * Returns whether the limit of versions start after {@code timestampMs} and before {@code
+   * startMs}.
+   */
+  boolean isScheduleFull(long startMs, long timestampMs) {
+    return countVersionsAtMost() >= ValueMap.MAX_SCHEDULED_VERSIONS
+        && countRetained(getScheduledStarts(timestampMs), startMs)
+            >= ValueMap.MAX_SCHEDULED_VERSIONS;
+  }
+
+  /** Reads no segment. */
+  private int countVersionsAtMost() {
+    int count = 1 + (scheduledWrites == null ? 0 : scheduledWrites.size());
+    if (replacement != null || storedLeaf == null || !storedLeaf.hasEarlierVersions()) {
+      return count;
+    }
+    if (maxStoredEarlierCount == 0) {
+      maxStoredEarlierCount = RecordWriter.readHead(rows, mapKey, storedLeaf).countEarlierAtMost();
+    }
+    return count + maxStoredEarlierCount;
+  }
+
+  private static int countRetained(long[] startsMs, long startMs) {
     int count = startsMs.length;
     while (count > 0 && ValueSchedule.isCancelled(startsMs[count - 1], startMs)) {
       count--;
@@ -63,17 +85,25 @@ final class KeyEdit {
     if (scheduledStartsMs == null) {
       KeyRecord current =
           replacement != null || storedLeaf == null
-              ? replacement
+              ? requireNonNull(replacement)
               : RecordWriter.readRecord(rows, mapKey, storedLeaf);
-      scheduledStartsMs =
-          current == null
-              ? NO_STARTS
-              : IntStream.rangeClosed(0, current.earlier().size())
-                  .mapToLong(index -> current.getVersion(index).getStartMs())
-                  .filter(startMs -> startMs > timestampMs)
-                  .toArray();
+      long[] startsMs =
+          IntStream.rangeClosed(0, current.earlier().size())
+              .mapToLong(index -> current.getVersion(index).getStartMs())
+              .filter(startMs -> startMs > timestampMs)
+              .toArray();
+      for (KeyRecord write : requireNonNullElse(scheduledWrites, List.<KeyRecord>of())) {
+        startsMs = addStart(startsMs, write.latest().getStartMs());
+      }
+      scheduledStartsMs = startsMs;
     }
     return scheduledStartsMs;
+  }
+
+  private static long[] addStart(long[] startsMs, long startMs) {
+    long[] result = Arrays.copyOf(startsMs, countRetained(startsMs, startMs) + 1);
+    result[result.length - 1] = startMs;
+    return result;
   }
 
   void addVersion(ValueVersion version, byte[] value) {
@@ -83,9 +113,9 @@ final class KeyEdit {
       replaceVersions(write);
       return;
     }
-    int count = countScheduledBefore(version.getStartMs(), timestampMs);
-    scheduledStartsMs = Arrays.copyOf(getScheduledStarts(timestampMs), count + 1);
-    scheduledStartsMs[count] = version.getStartMs();
+    if (scheduledStartsMs != null) {
+      scheduledStartsMs = addStart(scheduledStartsMs, version.getStartMs());
+    }
     scheduledWrites = scheduledWrites != null ? scheduledWrites : new ArrayList<>(1);
     scheduledWrites.add(write);
   }

@@ -64,6 +64,10 @@ record StoredRecord(List<Long> segmentIds, long firstVersion, KeyRecord head) {
         record.withEarlier(earlier.subList(index, earlier.size())));
   }
 
+  int countEarlierAtMost() {
+    return SEGMENT_VERSION_COUNT * segmentIds.size() + head.earlier().size();
+  }
+
   /** Returns the whole record. */
   KeyRecord readSegments(RowSource rows, byte[] mapKey) {
     if (segmentIds.isEmpty()) {
