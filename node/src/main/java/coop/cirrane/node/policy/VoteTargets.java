@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.node.policy.ManualVoting.Result;
 import coop.cirrane.node.policy.ProposalLocator.Location;
@@ -113,13 +114,16 @@ final class VoteTargets {
     return new Target(id, location, outcome.isPresent(), refusal, recordedChoice);
   }
 
+  /** Reads only a charter change, since a request can name 128 MiB of proposals. */
   private static Optional<Result> checkYes(Location location) {
     try {
-      return RuleSet.isImplemented(
-              AwaitingPage.readProposal(location.batch(), location.position()).proposal())
+      return !location.batch().listTypes(location.position()).contains(ProposalType.CHARTER_CHANGE)
+              || RuleSet.isImplemented(
+                  AwaitingPage.readProposal(location.batch(), location.position()).proposal())
           ? Optional.empty()
           : Optional.of(Result.UNSUPPORTED_RULES_VERSION);
-    } catch (HistoryUnavailableException _) {
+    } catch (HistoryUnavailableException | IllegalStateException _) {
+      // A batch throws the latter if it has neither its terms nor its block.
       return Optional.of(Result.UNAVAILABLE);
     }
   }
