@@ -197,6 +197,7 @@ final class BlockEffects {
         Collections.unmodifiableList(decider.decisions),
         evidenceLog.getEvidence(),
         pages.listVotedPages(),
+        pages.listPartialVotes(),
         counter.getSkippingRecords(),
         counter.getBallotCount(),
         pages.countLateBallots(),

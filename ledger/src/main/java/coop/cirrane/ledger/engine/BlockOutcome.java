@@ -11,6 +11,7 @@ import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.ledger.DecidedProposal;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.page.PageLayout;
+import coop.cirrane.ledger.page.PartialVote;
 import coop.cirrane.ledger.table.MerkleNode;
 import coop.cirrane.ledger.table.StateChange;
 import java.util.List;
@@ -35,6 +36,7 @@ public record BlockOutcome(
     List<DecidedProposal> decisions,
     List<Evidence> evidence,
     List<PageLayout> votedPages,
+    List<PartialVote> partialVotes,
     List<RangeRecord> skippingRecords,
     long ballotCount,
     long lateBallotCount,
@@ -58,6 +60,7 @@ public record BlockOutcome(
         decisions,
         evidence,
         votedPages,
+        partialVotes,
         skippingRecords,
         ballotCount,
         lateBallotCount,

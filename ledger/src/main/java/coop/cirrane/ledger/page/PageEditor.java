@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.range.ChoiceWords;
 import coop.cirrane.ledger.state.BatchContents;
 import java.util.BitSet;
 import java.util.Objects;
@@ -47,6 +48,9 @@ public final class PageEditor implements PageView {
   private boolean isCharged;
   private int ballotCount;
   private int openBallotCount;
+
+  /** By word, the marks of the new ballots. Null until the first. */
+  private long @Nullable [] addedMarks;
 
   PageEditor(PageTable table, Page base, long timestampMs) {
     this.table = table;
@@ -207,6 +211,8 @@ public final class PageEditor implements PageView {
     int addedCount = Long.bitCount(markBallots(added));
     if (addedCount > 0) {
       getOwnedTally().addBallots(nodeIndex, word, added);
+      addedMarks = addedMarks != null ? addedMarks : new long[layout.wordCount()];
+      addedMarks[word] |= markBallots(added);
       ballotCount += addedCount;
       openBallotCount += Long.bitCount(markBallots(added) & base.getOpenMarks()[word]);
     }
@@ -216,6 +222,20 @@ public final class PageEditor implements PageView {
   /** Returns whether the tally has ballots that its row and earlier blocks lack. */
   boolean hasNewBallots() {
     return ballotCount > 0;
+  }
+
+  /** Requires {@link #hasNewBallots}. */
+  BitSet listVotedPositions() {
+    long[] marks = requireNonNull(addedMarks);
+    BitSet positions = new BitSet();
+    for (int word = 0; word < marks.length; word++) {
+      for (long rest = marks[word]; rest != 0; ) {
+        long number = ChoiceWords.getFirstNumber(firstWordIndex + word, rest);
+        positions.set((int) (number - layout.firstNumber()));
+        rest ^= ChoiceWords.getMark(number);
+      }
+    }
+    return positions;
   }
 
   int countLateBallots() {

@@ -143,6 +143,20 @@ public final class PageEdits {
     return editors.stream().filter(PageEditor::hasNewBallots).map(PageEditor::layout).toList();
   }
 
+  public List<PartialVote> listPartialVotes() {
+    List<PartialVote> votes = new ArrayList<>();
+    for (PageEditor editor : editors) {
+      if (editor.hasNewBallots()
+          && height - editor.batch().openingHeader().height() >= PartialVote.MIN_AGE_BLOCK_COUNT) {
+        BitSet positions = editor.listVotedPositions();
+        if (positions.cardinality() < editor.layout().size()) {
+          votes.add(new PartialVote(editor.layout().firstNumber(), positions));
+        }
+      }
+    }
+    return votes;
+  }
+
   /** Returns how many of this block's ballots are on proposals that its parent has decided. */
   public long countLateBallots() {
     return editors.stream().mapToLong(PageEditor::countLateBallots).sum();

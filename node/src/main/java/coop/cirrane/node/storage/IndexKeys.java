@@ -78,6 +78,11 @@ final class IndexKeys {
     return createKey('G', height);
   }
 
+  /** Names the positions of an old page that gain a ballot in a block, unless all of them do. */
+  static byte[] forPartialVote(long firstNumber, long height) {
+    return createKey('Y', firstNumber, height);
+  }
+
   /** Names a window of blocks with a ballot on a page that starts in a bucket of numbers. */
   static byte[] forVotedBucket(long bucket, long window) {
     return createKey('W', bucket, window);

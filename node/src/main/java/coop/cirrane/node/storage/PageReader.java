@@ -42,7 +42,8 @@ final class PageReader {
    * @param endHeight the first height that was not held at the search, or the one after {@link
    *     #lastHeight}
    */
-  private record PageBlocks(Opening opening, List<Long> heights, long endHeight) {}
+  private record PageBlocks(
+      Opening opening, List<Long> heights, RecordIndex.PartialVotes partialVotes, long endHeight) {}
 
   PageReader(DiskLedgerStore store, ChainSource source, long lastHeight) {
     this.store = store;
@@ -67,7 +68,7 @@ final class PageReader {
       return new DecisionSource(
           proposal,
           selector.startSelection(proposal, entry, batch.header()),
-          iterateHeights(getPage(number), proposal));
+          iterateHeights(number, proposal));
     }
     RecordSelector.PartialSelection selection =
         selector.startSelection(prepared.proposal(), entry, prepared.opening());
@@ -77,7 +78,7 @@ final class PageReader {
         selection,
         selection.needsBallots()
             ? Iterators.filter(
-                iterateHeights(getPage(number), prepared.proposal()),
+                iterateHeights(number, prepared.proposal()),
                 height -> height > prepared.lastHeight())
             : Collections.emptyIterator());
   }
@@ -95,7 +96,7 @@ final class PageReader {
         proposal,
         entry,
         batch.header(),
-        () -> Iterators.transform(iterateHeights(getPage(number), proposal), this::retainRecords),
+        () -> Iterators.transform(iterateHeights(number, proposal), this::retainRecords),
         true);
   }
 
@@ -127,7 +128,7 @@ final class PageReader {
         proposal,
         number,
         weightEpoch,
-        () -> Iterators.transform(iterateHeights(page, proposal), this::getRecords));
+        () -> Iterators.transform(iterateHeights(number, proposal), this::getRecords));
   }
 
   /** Returns a voter's records with a choice on {@code number} up to the deadline, in order. */
@@ -139,7 +140,7 @@ final class PageReader {
             .getBatch(page.opening.height())
             .proposals()
             .get((int) (number - page.opening.firstNumber()));
-    return Streams.stream(iterateHeights(page, proposal))
+    return Streams.stream(iterateHeights(number, proposal))
         .map(this::getRecords)
         .takeWhile(block -> block.header().timestampMs() <= proposal.proposal().deadlineMs())
         .flatMap(
@@ -165,18 +166,24 @@ final class PageReader {
             ? lastHeight
             : Math.min(lastHeight, manifest.getContiguous().height());
     List<Long> heights = store.getRecordIndex().listHeights(opening, heldHeight);
+    RecordIndex.PartialVotes partialVotes =
+        store.getRecordIndex().readPartialVotes(opening, heights.isEmpty() ? 0 : heights.getLast());
     if (!store.getManifest().holdsBlock(opening.height())) {
       throw EntryReader.createMissingBlockError(opening.height());
     }
 
-    PageBlocks page = new PageBlocks(opening, heights, heldHeight + 1);
+    PageBlocks page = new PageBlocks(opening, heights, partialVotes, heldHeight + 1);
     pagesByLastNumber.put(opening.lastNumber(), page);
     return page;
   }
 
   /** The iterator throws where it would skip a missing block that can be before the deadline. */
-  private Iterator<Long> iterateHeights(PageBlocks page, SignedProposal proposal) {
-    Iterator<Long> heights = page.heights.iterator();
+  private Iterator<Long> iterateHeights(long number, SignedProposal proposal) {
+    PageBlocks page = getPage(number);
+    int position = (int) (number - page.opening.firstNumber());
+    Iterator<Long> heights =
+        Iterators.filter(
+            page.heights.iterator(), height -> page.partialVotes.mayHaveBallot(height, position));
     return new AbstractIterator<>() {
       @Override
       protected @Nullable Long computeNext() {

@@ -12,11 +12,14 @@ import coop.cirrane.ledger.engine.BlockOutcome;
 import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.ledger.page.PageLayout;
 import coop.cirrane.ledger.page.PageView;
+import coop.cirrane.ledger.page.PartialVote;
 import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.ledger.table.StateReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -76,6 +79,12 @@ final class RecordIndex {
       ByteWriter row = new ByteWriter(Long.BYTES * runs.length);
       Arrays.stream(runs).forEach(row::writeLong);
       rows.add(new StateChange.Put(IndexKeys.forVotedRuns(header.height()), row.toBytes()));
+      for (PartialVote vote : outcome.partialVotes()) {
+        rows.add(
+            new StateChange.Put(
+                IndexKeys.forPartialVote(vote.firstNumber(), header.height()),
+                encodeRuns(vote.positions())));
+      }
       if (postedWindow != header.height() / WINDOW_BLOCK_COUNT) {
         postedWindow = header.height() / WINDOW_BLOCK_COUNT;
         postedBuckets.clear();
@@ -90,6 +99,17 @@ final class RecordIndex {
         }
       }
       return rows;
+    }
+
+    /** Returns the start and the end of each run of positions. */
+    private static byte[] encodeRuns(BitSet positions) {
+      ByteWriter writer = new ByteWriter();
+      for (int start = positions.nextSetBit(0); start >= 0; ) {
+        int end = positions.nextClearBit(start);
+        writer.writeCount(start).writeCount(end);
+        start = positions.nextSetBit(end);
+      }
+      return writer.toBytes();
     }
 
     /** That block has no input and is the first of its epoch, so few blocks read a row here. */
@@ -241,6 +261,38 @@ final class RecordIndex {
     return heights;
   }
 
+  /** Which blocks voted on only some positions of a page. */
+  static final class PartialVotes {
+    private final Map<Long, byte[]> runsByHeight = new HashMap<>();
+
+    /** Returns false only if the block at {@code height} added no ballot at {@code position}. */
+    boolean mayHaveBallot(long height, int position) {
+      byte[] runs = runsByHeight.get(height);
+      if (runs == null) {
+        return true;
+      }
+      for (ByteReader reader = new ByteReader(runs); reader.hasRemaining(); ) {
+        int start = reader.readCount(Integer.MAX_VALUE);
+        if (position < reader.readCount(Integer.MAX_VALUE)) {
+          return position >= start;
+        }
+      }
+      return false;
+    }
+  }
+
+  PartialVotes readPartialVotes(Opening page, long lastHeight) {
+    PartialVotes votes = new PartialVotes();
+    long firstHeight = page.height + PartialVote.MIN_AGE_BLOCK_COUNT;
+    if (firstHeight <= lastHeight) {
+      index.scanState(
+          IndexKeys.forPartialVote(page.firstNumber, firstHeight),
+          IndexKeys.forPartialVote(page.firstNumber, lastHeight + 1),
+          (key, row) -> votes.runsByHeight.put(IndexKeys.readLastLong(key), row) == null);
+    }
+    return votes;
+  }
+
   /**
    * Visits the blocks in ({@code afterHeight}, {@code lastHeight}], with the first and the last
    * number of each run of their voted pages.
@@ -265,6 +317,8 @@ final class RecordIndex {
     long endNumber = lastPruned.extension().get().firstProposalNumber() + lastPruned.batchSize();
     return List.of(
         new StateChange.DeleteRange(IndexKeys.forPage(0), IndexKeys.forPage(endNumber)),
+        new StateChange.DeleteRange(
+            IndexKeys.forPartialVote(0, 0), IndexKeys.forPartialVote(endNumber, 0)),
         new StateChange.DeleteRange(
             IndexKeys.forCarriedPage(0), IndexKeys.forCarriedPage(Long.MAX_VALUE)),
         new StateChange.DeleteRange(
