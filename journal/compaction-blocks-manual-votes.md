@@ -1,0 +1,15 @@
+# Manual votes waited for another database's compaction
+
+**Found by** a model-run test that suspended the compaction thread, in place of a long compaction of the index. The 37th manual vote got 503.
+
+**Cause.** Each acknowledged write flushes one file, and RocksDB stops writes at 36 files of level 0. All databases of a process shared one compaction thread. Holds, instructions and the signer's choices had the same fault.
+
+| Option | Result |
+| --- | --- |
+| A higher limit of files | Holds add two files a second, and an index compaction can take minutes |
+| An `Env` per database | The Java binding has none with its own threads |
+| **One compaction thread per open database** | Chosen. A database runs one compaction at a time, so it always finds a free thread. |
+
+**Cost.** Up to five more threads, which are idle and have the lowest priority.
+
+**Test.** `SharedCompactionTest`, which blocks a real compaction in an event listener.
