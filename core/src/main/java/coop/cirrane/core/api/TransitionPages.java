@@ -24,17 +24,22 @@ public final class TransitionPages {
 
   private TransitionPages() {}
 
+  /** Returns a copy. It reads only the page, the next transition and the last, each once. */
   public static List<EpochTransition> abridgeList(List<EpochTransition> transitions) {
+    List<EpochTransition> page = new ArrayList<>();
     int changeCount = 0;
-    for (int index = 0; index < transitions.size() - 1; index++) {
-      changeCount += CHANGES_PER_HEAD + transitions.get(index).changes().size();
+    while (page.size() < transitions.size() - 1) {
+      EpochTransition next = transitions.get(page.size());
+      changeCount += CHANGES_PER_HEAD + next.changes().size();
       if (changeCount > MAX_CHANGES_PER_PAGE) {
-        List<EpochTransition> abridged = new ArrayList<>(transitions.subList(0, index));
-        abridged.add(transitions.getLast());
-        return abridged;
+        break;
       }
+      page.add(next);
     }
-    return transitions;
+    if (!transitions.isEmpty()) {
+      page.add(transitions.getLast());
+    }
+    return page;
   }
 
   public static boolean isAbridged(List<EpochTransition> transitions) {

@@ -4,6 +4,7 @@ import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.block.TransitionRange;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -31,7 +32,7 @@ public record LegacyReceipt(
     batchPath = List.copyOf(batchPath);
     ballots = List.copyOf(ballots);
     inclusionPath = List.copyOf(inclusionPath);
-    transitions = List.copyOf(transitions);
+    transitions = TransitionRange.copyList(transitions);
   }
 
   public ReceiptBundle toBundle() {

@@ -8,6 +8,7 @@ import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.HeaderExtension;
 import coop.cirrane.core.block.ReadPoint;
+import coop.cirrane.core.block.TransitionRange;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Snapshot;
@@ -52,7 +53,7 @@ public record OpenBallots(
     batchPath = List.copyOf(batchPath);
     anchors = List.copyOf(anchors);
     records = List.copyOf(records);
-    transitions = List.copyOf(transitions);
+    transitions = TransitionRange.copyList(transitions);
   }
 
   public OpenBallots withTransitions(List<EpochTransition> replacement) {

@@ -9,6 +9,7 @@ import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.HeaderExtension;
 import coop.cirrane.core.block.ReadPoint;
 import coop.cirrane.core.block.RecordEvidence;
+import coop.cirrane.core.block.TransitionRange;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.RulesVersion;
@@ -24,7 +25,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.stream.LongStream;
 
 /** Assembles stand-alone proofs of rules version 4. It performs no I/O of its own. */
 public final class ProofAssembler {
@@ -92,9 +92,8 @@ public final class ProofAssembler {
         proposalNumber,
         point.hasRecords() ? linkAnchors(opening, anchorHeights) : List.of(),
         records,
-        LongStream.range(lowestEpoch < knownEpoch ? 0 : knownEpoch, point.epoch())
-            .mapToObj(source::getTransition)
-            .toList());
+        new TransitionRange(
+            lowestEpoch < knownEpoch ? 0 : knownEpoch, point.epoch(), source::getTransition));
   }
 
   /**
@@ -176,9 +175,7 @@ public final class ProofAssembler {
         "the head's epoch %s is before the known epoch %s",
         head.header().epoch(),
         firstEpoch);
-    return LongStream.range(firstEpoch, head.header().epoch())
-        .mapToObj(source::getTransition)
-        .toList();
+    return new TransitionRange(firstEpoch, head.header().epoch(), source::getTransition);
   }
 
   /** Pins those of {@code epochNumbers} that are below {@code endEpoch}. */

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.block.TransitionRange;
 import java.util.List;
 
 /**
@@ -15,7 +16,7 @@ import java.util.List;
 public record ProofBase(
     Head head, List<EpochTransition> transitions, List<PinnedSnapshot> snapshots) {
   public ProofBase {
-    transitions = List.copyOf(transitions);
+    transitions = TransitionRange.copyList(transitions);
     snapshots = List.copyOf(snapshots);
     checkArgument(
         snapshots.size() <= PinnedSnapshot.MAX_COUNT,

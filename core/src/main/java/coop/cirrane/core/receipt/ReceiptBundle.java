@@ -7,6 +7,7 @@ import coop.cirrane.core.ballot.BallotProof;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.block.TransitionRange;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
@@ -27,7 +28,7 @@ public record ReceiptBundle(List<EpochTransition> transitions, Head head, List<G
   public static final int MAX_RECORD_COUNT = Limits.MAX_NODE_COUNT * Limits.MAX_BATCH_SIZE;
 
   public ReceiptBundle {
-    transitions = List.copyOf(transitions);
+    transitions = TransitionRange.copyList(transitions);
     groups = List.copyOf(groups);
     long receiptCount = groups.stream().mapToLong(group -> group.items().size()).sum();
     checkArgument(

@@ -4,6 +4,7 @@ import static coop.cirrane.core.receipt.VerificationException.check;
 
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.block.TransitionRange;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import java.util.List;
 
@@ -11,7 +12,7 @@ import java.util.List;
 public record ValueProof(
     ValueQuery query, ValueWitness witness, Head head, List<EpochTransition> transitions) {
   public ValueProof {
-    transitions = List.copyOf(transitions);
+    transitions = TransitionRange.copyList(transitions);
   }
 
   public ValueProof withTransitions(List<EpochTransition> newTransitions) {

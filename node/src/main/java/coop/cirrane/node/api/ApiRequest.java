@@ -107,12 +107,15 @@ public record ApiRequest(
     return getIndex("known_epoch", 0);
   }
 
-  /** Returns a JSON response whose transitions are abridged if the client accepts that. */
+  /**
+   * Returns a JSON response whose transitions are abridged if the client accepts that. It reads up
+   * to a page of them, so it must run as a query unless there is none.
+   */
   ApiResponse createProofResponse(Object body) {
-    return ApiResponse.createJson(
-        headers.contains(TransitionPages.REQUEST_HEADER)
-            ? TransitionPages.editTransitions(body, TransitionPages::abridgeList)
-            : body);
+    return headers.contains(TransitionPages.REQUEST_HEADER)
+        ? ApiResponse.createJson(
+            TransitionPages.editTransitions(body, TransitionPages::abridgeList))
+        : ProofBody.createResponse(body);
   }
 
   int getPageSize() {

@@ -48,6 +48,16 @@ public sealed interface ApiResponse {
   /** A binary response of status 200, whose parts may share their bytes with other responses. */
   record Buffers(List<ByteBuffer> parts) implements ApiResponse {}
 
+  /** JSON of status 200 and of any size, which holds {@code heldByteCount} until it is sent. */
+  record JsonChunks(int heldByteCount, ChunkSource source) implements ApiResponse {}
+
+  /** Supplies a body in parts. Each call runs as a query. */
+  @FunctionalInterface
+  interface ChunkSource {
+    /** Returns no bytes after the last chunk. */
+    byte[] readChunk();
+  }
+
   /** Server-sent events, until the client disconnects or {@code source} throws. */
   record EventStream(String preamble, EventSource source) implements ApiResponse {}
 

@@ -64,6 +64,7 @@ public final class ApiServer implements AutoCloseable {
             node.genesis().ledgerId(),
             router,
             SecretFiles.read(config.operatorTokenFile()).strip(),
+            gateway,
             monitor,
             metrics,
             Optional.of(streamServices));

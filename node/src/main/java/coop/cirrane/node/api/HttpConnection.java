@@ -59,6 +59,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
       FairLimiter<InetAddress> requestLimiter,
       FairLimiter<InetAddress> responseLimiter,
       ExecutorService requestThreads,
+      QueryExecutor queries,
       LedgerMonitor monitor,
       ApiMetrics metrics,
       Optional<StreamSession.Services> streamServices) {}
@@ -179,6 +180,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
               encodeResponse(200, Map.of("content-type", "application/octet-stream"), body);
           awaitWrite(context, body.readableBytes(), () -> sendResponse(context, response));
         }
+        case ApiResponse.JsonChunks chunks -> sendJsonChunks(context, request, chunks);
         case ApiResponse.EventStream stream -> sendEvents(context, stream);
       }
     } catch (RuntimeException e) {
@@ -195,19 +197,54 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   private boolean awaitWrite(
       ChannelHandlerContext context, int byteCount, Supplier<ChannelFuture> write)
       throws InterruptedException {
-    InetAddress clientAddress = guard.getClientAddress();
     int cost = byteCount > BODY_BYTES_PER_REQUEST_UNIT ? byteCount : 0;
-    if (cost > 0 && !services.responseLimiter().tryAcquire(clientAddress, cost)) {
-      throw new ApiException(
-          ErrorCode.OVERLOADED,
-          "too many response bytes wait for " + clientAddress.getHostAddress());
-    }
+    acquireResponseBytes(cost);
     try {
       ChannelPromise written = context.newPromise();
       context.executor().execute(() -> PromiseNotifier.cascade(write.get(), written));
       return written.await().isSuccess();
     } finally {
-      services.responseLimiter().release(clientAddress, cost);
+      services.responseLimiter().release(guard.getClientAddress(), cost);
+    }
+  }
+
+  private void acquireResponseBytes(int byteCount) {
+    InetAddress clientAddress = guard.getClientAddress();
+    if (byteCount > 0 && !services.responseLimiter().tryAcquire(clientAddress, byteCount)) {
+      throw new ApiException(
+          ErrorCode.OVERLOADED,
+          "too many response bytes wait for " + clientAddress.getHostAddress());
+    }
+  }
+
+  /** No limit refuses a chunk. A failure closes the connection, which leaves the JSON invalid. */
+  private void sendJsonChunks(
+      ChannelHandlerContext context, ApiRequest request, ApiResponse.JsonChunks chunks)
+      throws InterruptedException {
+    acquireResponseBytes(chunks.heldByteCount());
+    try {
+      closesAfterResponse |= !acceptsChunks;
+      HttpResponse response = startChunkedResponse(ApiResponse.JSON_CONTENT_TYPE);
+      HttpUtil.setKeepAlive(response, !closesAfterResponse);
+      boolean isOpen = awaitWrite(context, 0, () -> context.writeAndFlush(response));
+      while (isOpen) {
+        byte[] chunk = services.queries().run(request, chunks.source()::readChunk);
+        isOpen =
+            awaitWrite(
+                    context,
+                    0,
+                    () ->
+                        chunk.length == 0
+                            ? sendLastMessage(context, LastHttpContent.EMPTY_LAST_CONTENT)
+                            : context.writeAndFlush(
+                                new DefaultHttpContent(Unpooled.wrappedBuffer(chunk))))
+                && chunk.length > 0;
+      }
+    } catch (RuntimeException e) {
+      LOGGER.warn("Cannot complete a response to {}", guard.getClientAddress(), e);
+      context.close();
+    } finally {
+      services.responseLimiter().release(guard.getClientAddress(), chunks.heldByteCount());
     }
   }
 
@@ -218,8 +255,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   private ChannelFuture sendResponse(ChannelHandlerContext context, FullHttpResponse response) {
     services.metrics().countResponse(response.status().code());
     HttpUtil.setKeepAlive(response, !closesAfterResponse);
+    return sendLastMessage(context, response);
+  }
+
+  private ChannelFuture sendLastMessage(ChannelHandlerContext context, LastHttpContent message) {
     return context
-        .writeAndFlush(response)
+        .writeAndFlush(message)
         .addListener(
             _ -> {
               isBusy = false;
@@ -229,16 +270,20 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
             });
   }
 
-  private void sendEvents(ChannelHandlerContext context, ApiResponse.EventStream stream)
-      throws InterruptedException {
+  private HttpResponse startChunkedResponse(String contentType) {
     services.metrics().countResponse(200);
     HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
-    addCommonHeaders(response.headers())
-        .set(HttpHeaderNames.CONTENT_TYPE, "text/event-stream")
-        // Otherwise nginx holds events back until its buffer is full.
-        .set("x-accel-buffering", "no");
+    addCommonHeaders(response.headers()).set(HttpHeaderNames.CONTENT_TYPE, contentType);
     // HTTP/1.0 has no chunks, so the end of the connection ends the body.
     HttpUtil.setTransferEncodingChunked(response, acceptsChunks);
+    return response;
+  }
+
+  private void sendEvents(ChannelHandlerContext context, ApiResponse.EventStream stream)
+      throws InterruptedException {
+    HttpResponse response = startChunkedResponse("text/event-stream");
+    // Otherwise nginx holds events back until its buffer is full.
+    response.headers().set("x-accel-buffering", "no");
     HttpUtil.setKeepAlive(response, acceptsChunks);
     try {
       context.write(response);

@@ -79,6 +79,7 @@ final class HttpListener implements AutoCloseable {
       Digest ledgerId,
       Router router,
       String operatorToken,
+      LedgerGateway gateway,
       LedgerMonitor monitor,
       ApiMetrics metrics,
       Optional<StreamSession.Services> streamServices) {
@@ -89,6 +90,7 @@ final class HttpListener implements AutoCloseable {
         new FairLimiter<>(MAX_REQUEST_COUNT),
         new FairLimiter<>(ConnectionGuard.MAX_UNSENT_BYTES),
         requestThreads,
+        gateway.getQueries(),
         monitor,
         metrics,
         streamServices);

@@ -54,6 +54,15 @@ final class LedgerRoutes {
     return archive.readTransitions(Math.min(knownEpoch, epoch), epoch);
   }
 
+  /** A response without transitions needs no turn as a query. */
+  static ApiResponse createProofResponse(
+      LedgerGateway gateway, ApiRequest request, Object body, boolean hasTransitions)
+      throws InterruptedException {
+    return hasTransitions
+        ? gateway.runQuery(request, () -> request.createProofResponse(body))
+        : request.createProofResponse(body);
+  }
+
   private ApiResponse getInclusionProof(ApiRequest request) throws InterruptedException {
     long size = request.getInteger("size", 1, Limits.MAX_JSON_INTEGER);
     long index = request.getInteger("index", 0, size - 1);
@@ -78,7 +87,7 @@ final class LedgerRoutes {
             "the ledger has " + archive.getLedgerSize() + " entries, fewer than the size " + size);
   }
 
-  private ApiResponse getEpoch(ApiRequest request) {
+  private ApiResponse getEpoch(ApiRequest request) throws InterruptedException {
     long knownEpoch = request.getKnownEpoch();
     Epoch epoch;
     if (request.getText("epoch").equals("current")) {
@@ -90,12 +99,13 @@ final class LedgerRoutes {
           findOrConfirmAbsence(
               () -> archive.findEpoch(number), () -> "the ledger has no epoch " + number);
     }
-    return request.createProofResponse(
+    List<EpochTransition> transitions = readTransitions(archive, knownEpoch, epoch.number());
+    return createProofResponse(
+        gateway,
+        request,
         new EpochResponse(
-            epoch.getCommitQuorum(),
-            epoch.snapshot().totalWeight(),
-            epoch.snapshot(),
-            readTransitions(archive, knownEpoch, epoch.number())));
+            epoch.getCommitQuorum(), epoch.snapshot().totalWeight(), epoch.snapshot(), transitions),
+        !transitions.isEmpty());
   }
 
   private ApiResponse getBlocks(ApiRequest request) throws InterruptedException {

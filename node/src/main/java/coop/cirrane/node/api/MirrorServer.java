@@ -60,6 +60,7 @@ public final class MirrorServer implements AutoCloseable {
             ledgerId,
             router,
             UUID.randomUUID().toString(),
+            gateway,
             monitor,
             new ApiMetrics(registry),
             Optional.empty());

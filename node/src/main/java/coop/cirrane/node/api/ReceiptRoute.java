@@ -49,12 +49,17 @@ record ReceiptRoute(LedgerAccess node, LedgerGateway gateway, Subscriptions subs
   }
 
   /** A peer's receipt holds no late ballots. */
-  private Optional<ApiResponse> fetchFromPeers(ApiRequest request, Digest proposalId) {
-    return request.getBoolean("late_ballots")
+  private Optional<ApiResponse> fetchFromPeers(ApiRequest request, Digest proposalId)
+      throws InterruptedException {
+    Optional<Receipt> receipt =
+        request.getBoolean("late_ballots")
+            ? Optional.empty()
+            : node.fetchReceiptFromPeers().apply(proposalId, request.getKnownEpoch());
+    return receipt.isEmpty()
         ? Optional.empty()
-        : node.fetchReceiptFromPeers()
-            .apply(proposalId, request.getKnownEpoch())
-            .map(request::createProofResponse);
+        : Optional.of(
+            LedgerRoutes.createProofResponse(
+                gateway, request, receipt.get(), !receipt.get().transitions().isEmpty()));
   }
 
   OptionalLong awaitDecision(ApiRequest request, Digest proposalId) throws InterruptedException {

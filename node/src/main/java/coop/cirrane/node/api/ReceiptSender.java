@@ -1,10 +1,14 @@
 package coop.cirrane.node.api;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ApiException;
+import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.StreamFrame;
 import coop.cirrane.core.api.TransitionPages;
+import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.ledger.archive.BundleStream;
@@ -22,7 +26,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +69,21 @@ final class ReceiptSender {
         services
             .archive()
             .openBundleStream(
-                abridgesTransitions ? TransitionPages::abridgeList : UnaryOperator.identity());
+                abridgesTransitions ? TransitionPages::abridgeList : ReceiptSender::checkListSize);
+  }
+
+  /** A bundle is encoded in memory, and no client accepts a larger message. */
+  private static List<EpochTransition> checkListSize(List<EpochTransition> transitions) {
+    long byteCount = 0;
+    for (EpochTransition transition : transitions) {
+      byteCount += transition.encode().length;
+      checkArgument(
+          byteCount <= ApiLimits.MAX_RESPONSE_BYTES,
+          "the transitions exceed %s bytes; subscribe with a later known epoch, or connect with the header %s",
+          ApiLimits.MAX_RESPONSE_BYTES,
+          TransitionPages.REQUEST_HEADER);
+    }
+    return transitions;
   }
 
   void setKnownEpoch(long epoch) {

@@ -94,7 +94,7 @@ final class ValueProofRoutes {
   private ApiResponse getHead(ApiRequest request) throws InterruptedException {
     long knownEpoch = request.getKnownEpoch();
     heads.prepareHead(request);
-    return request.createProofResponse(
+    HeadResponse response =
         archive
             .findLatestHead()
             .map(
@@ -102,7 +102,9 @@ final class ValueProofRoutes {
                     HeadResponse.create(
                         head,
                         LedgerRoutes.readTransitions(archive, knownEpoch, head.header().epoch())))
-            .orElse(HeadResponse.EMPTY));
+            .orElse(HeadResponse.EMPTY);
+    return LedgerRoutes.createProofResponse(
+        gateway, request, response, !response.transitions().isEmpty());
   }
 
   private ApiResponse proveValue(ApiRequest request) throws InterruptedException {
@@ -153,7 +155,7 @@ final class ValueProofRoutes {
       if (proved.states.size() < request.getPageSize()) {
         views.endList(pin);
       }
-      return request.createProofResponse(proved.body);
+      return createResponse(request, proved, pin);
     }
   }
 
@@ -219,7 +221,7 @@ final class ValueProofRoutes {
           if (keepsView) {
             views.keepView(pin);
           }
-          return request.createProofResponse(proved.body);
+          return createResponse(request, proved, pin);
         }
       }
       if (!heads.awaitBlockTime(dueMs)) {
@@ -230,6 +232,12 @@ final class ValueProofRoutes {
                 + " of a scheduled value yet");
       }
     }
+  }
+
+  private ApiResponse createResponse(ApiRequest request, Proved proved, PinnedViews.Pin pin)
+      throws InterruptedException {
+    return LedgerRoutes.createProofResponse(
+        gateway, request, proved.body, request.getKnownEpoch() < pin.view.head().header().epoch());
   }
 
   /** Returns the earliest start of a version that only this node's clock has passed. */

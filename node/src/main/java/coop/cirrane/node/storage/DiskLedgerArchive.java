@@ -12,6 +12,7 @@ import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.EpochTransition;
 import coop.cirrane.core.block.Head;
+import coop.cirrane.core.block.TransitionRange;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
@@ -123,14 +124,14 @@ final class DiskLedgerArchive implements LedgerArchive {
 
   @Override
   public List<EpochTransition> readTransitions(long fromEpoch, long toEpoch) {
-    return LongStream.range(fromEpoch, toEpoch)
-        .mapToObj(
-            number ->
-                store
-                    .findTransition(number)
-                    .orElseThrow(
-                        () -> new IllegalArgumentException("epoch " + number + " is not closed")))
-        .toList();
+    return new TransitionRange(
+        fromEpoch,
+        toEpoch,
+        number ->
+            store
+                .findTransition(number)
+                .orElseThrow(
+                    () -> new IllegalArgumentException("epoch " + number + " is not closed")));
   }
 
   @Override
@@ -398,9 +399,17 @@ final class DiskLedgerArchive implements LedgerArchive {
 
   @Override
   public ReceiptBundle createBundle(List<Long> ledgerIndexes, Head head, long knownEpoch) {
-    return ByteReader.decode(
-        encodeBundle(ledgerIndexes, head, knownEpoch, UnaryOperator.identity()),
-        ReceiptBundle::read);
+    List<List<EpochTransition>> omittedLists = new ArrayList<>();
+    byte[] bundle =
+        encodeBundle(
+            ledgerIndexes,
+            head,
+            knownEpoch,
+            transitions -> {
+              omittedLists.add(transitions);
+              return List.of();
+            });
+    return ByteReader.decode(bundle, ReceiptBundle::read).withTransitions(omittedLists.getFirst());
   }
 
   private byte[] encodeBundle(

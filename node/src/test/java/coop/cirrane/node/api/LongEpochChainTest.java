@@ -20,6 +20,7 @@ import coop.cirrane.core.receipt.Bundle;
 import coop.cirrane.core.receipt.BundleReader;
 import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.core.receipt.ReceiptVerifier;
+import coop.cirrane.core.values.ValueProof;
 import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.ledger.TestNetwork;
 import java.io.IOException;
@@ -30,6 +31,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -96,6 +98,16 @@ class LongEpochChainTest {
           Json.parse(abridged, HeadResponse.class).transitions().size() < EPOCH_COUNT / 2 + 2);
       HeadResponse complete = Json.parse(cluster.get(0, "/v1/head").body(), HeadResponse.class);
       assertEquals(EPOCH_COUNT, complete.transitions().size());
+
+      assertEquals(
+          Optional.of("chunked"),
+          cluster.get(0, "/v1/head").headers().firstValue("transfer-encoding"));
+      assertEquals(
+          complete.transitions(),
+          Json.parse(
+                  cluster.get(0, "/v1/proofs/value?type=dispatch_rule&key=key").body(),
+                  ValueProof.class)
+              .transitions());
 
       CirraneClient client = cluster.createClient(cluster.getUrl(0));
       assertEquals(complete.transitions(), client.getHead(TIMEOUT).join().transitions());

@@ -194,8 +194,9 @@ class ReceiptSourcesTest {
                   outcome.state().timestampMs() + random.nextInt(115_000, 125_000));
         }
         for (DecidedProposal decided : outcome.decisions()) {
+          Receipt receipt = archive.createReceipt(decided.entry().index(), 0);
           receiptsByIndex.put(
-              decided.entry().index(), archive.createReceipt(decided.entry().index(), 0));
+              decided.entry().index(), receipt.withTransitions(List.copyOf(receipt.transitions())));
         }
       }
     }
