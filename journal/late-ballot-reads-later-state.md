@@ -13,8 +13,9 @@ was the proposal's own. So a later proposal on the key hid the outcome. The size
 | **Show the rules the ledger as far as the policy thread has seen its entries** | Chosen. The page shows the proposal as open there. |
 
 Only entries advance that size. The offenders travel in the same queue, and the time is that of the last seen entry while others are on their way.
+If the page shows an outcome that no head covers yet, the rules read the state at the opening. That case had given `manual`, and so lost the late ballot.
 A governed setting has no such history, so a rule that reads a newer one gives `manual`.
 
 **Cost.** One search in the key's history if a rule or the webhook reads a key that has changed in the unseen entries.
 
-**Test.** `PolicyEngineTest.aReplicaThatIsAheadShowsTheRulesNoLaterState`.
+**Test.** `PolicyEngineTest.aReplicaThatIsAheadShowsTheRulesNoLaterState`, `anOutcomeThatNoHeadCoversLosesNoLateBallot`.

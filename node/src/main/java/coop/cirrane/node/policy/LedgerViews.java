@@ -12,7 +12,6 @@ import coop.cirrane.node.policy.rules.LedgerView;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -121,6 +120,7 @@ final class LedgerViews {
     private final SignedProposal proposal;
     private final long openedMs;
     private final long openingEpoch;
+    private final long openingLedgerSize;
     private final boolean isDecided;
     private final long knownLedgerSize;
     private final long knownTimeMs;
@@ -142,6 +142,7 @@ final class LedgerViews {
       this.proposal = proposal;
       openedMs = page.openedMs;
       openingEpoch = page.batch.openingHeader().epoch();
+      openingLedgerSize = page.batch.openingHeader().ledgerSize();
       isDecided = page.decidedPositions.get(position);
       this.knownLedgerSize = knownLedgerSize;
     }
@@ -157,11 +158,11 @@ final class LedgerViews {
         // Other proposals than those on its key change a governed setting too.
         if (!GovernedValues.isGoverned(type)) {
           // The lookup ends at the latest head, which can precede the outcome.
-          OptionalLong outcomeIndex = archive.findDecisionIndex(proposal.id());
-          if (outcomeIndex.isPresent() || !isDecided) {
-            return archive.findValueAtSize(
-                type, key, current.get(), outcomeIndex.orElse(knownLedgerSize));
-          }
+          long ledgerSize =
+              archive
+                  .findDecisionIndex(proposal.id())
+                  .orElse(isDecided ? openingLedgerSize : knownLedgerSize);
+          return archive.findValueAtSize(type, key, current.get(), ledgerSize);
         }
       } catch (HistoryUnavailableException _) {
         // The value stays unresolved.

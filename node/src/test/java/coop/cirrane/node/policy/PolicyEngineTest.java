@@ -461,6 +461,16 @@ class PolicyEngineTest {
     assertEquals(expected, fixture.getBallot(proposal));
   }
 
+  @Test
+  void anOutcomeThatNoHeadCoversLosesNoLateBallot() throws IOException {
+    SignedProposal proposal = fixture.commitProposal();
+    fixture.passWithoutThisNode(proposal);
+    fixture.isHeadBehind = true;
+    fixture.reload(REJECT_SECOND_VALUE);
+    fixture.advanceTime(100);
+    assertEquals(Choice.ABSTAIN, fixture.getBallot(proposal));
+  }
+
   /** The replica has passed the proposal and a later one on its key, and has reported neither. */
   @ParameterizedTest
   @ValueSource(strings = {"current_version > 0", "deadline_ms - now_ms < 3550000"})

@@ -103,6 +103,10 @@ final class PolicyFixture implements AutoCloseable {
   int journalReadCount;
   long blockReadDurationMs;
   boolean areOutcomesUnavailable;
+
+  /** Whether no head covers the outcomes yet, so that a lookup finds none. */
+  boolean isHeadBehind;
+
   boolean hasCurrentKeys = true;
   boolean isSignerReachable = true;
 
@@ -292,6 +296,9 @@ final class PolicyFixture implements AutoCloseable {
                   ledger.commit(ledger.execute(ledger.getFinalizedState(), block), head));
           if (areOutcomesUnavailable && method.getName().equals("findDecisionIndex")) {
             throw new HistoryUnavailableException("this node lacks the outcomes");
+          }
+          if (isHeadBehind && method.getName().equals("findDecisionIndex")) {
+            return OptionalLong.empty();
           }
           return invokeMethod(storage.getArchive(), method, arguments);
         });
