@@ -772,6 +772,18 @@ public final class CirraneClient implements AutoCloseable {
         timeout);
   }
 
+  /** Fails with the refusal that {@link #submitInstructions} would get, and stores nothing. */
+  public CompletableFuture<JsonNode> checkInstructions(
+      List<VoteInstruction> instructions, Duration timeout) {
+    var body = new VoteInstruction.Document(Json.FORMAT_VERSION, instructions);
+    return requests.execute(
+        new Query<>(
+            HttpTransport.Request.createPost("/v1/instructions/dry-run", body, false),
+            Duration.ZERO,
+            bytes -> Json.parse(bytes, JsonNode.class)),
+        timeout);
+  }
+
   private static InstructionResults checkResults(
       InstructionResults answer, List<VoteInstruction> instructions) {
     check(

@@ -1,15 +1,14 @@
 package coop.cirrane.cli.policy;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.collect.Lists;
 import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.ConnectionOptions;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.proof.ProofFiles;
+import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.Tally;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.board.InstructionResults;
@@ -23,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -63,18 +63,38 @@ final class BallotsSubmitCommand implements Callable<Integer> {
     int exitCode = ExitCode.SUCCESS;
     try (ClientSession session = new ClientSession(connection)) {
       Map<Digest, InstructionResults.Item> itemsById = new HashMap<>();
-      for (List<VoteInstruction> part :
-          Lists.partition(instructions, BallotsSignCommand.MAX_INSTRUCTION_COUNT)) {
-        session
-            .call((client, timeout) -> client.submitInstructions(part, timeout))
-            .results()
-            .forEach(item -> itemsById.put(item.proposalId(), item));
+      List<List<VoteInstruction>> parts = partitionByProposal(instructionsById.values());
+      // A request is atomic, but its ballots are irrevocable when a later one is refused.
+      for (List<VoteInstruction> part : parts.subList(1, parts.size())) {
+        var _ = session.call((client, timeout) -> client.checkInstructions(part, timeout));
+      }
+      for (List<VoteInstruction> part : parts) {
+        try {
+          session
+              .call((client, timeout) -> client.submitInstructions(part, timeout))
+              .results()
+              .forEach(item -> itemsById.put(item.proposalId(), item));
+        } catch (ApiException e) {
+          if (itemsById.isEmpty()) {
+            throw e;
+          }
+          output.printProgress(
+              "cirrane: the instructions on the first %d of %d proposals are stored, and then: %s"
+                  .formatted(itemsById.size(), instructionsById.size(), e.getMessage()));
+          exitCode = ExitCode.UNAVAILABLE;
+          break;
+        }
       }
       for (List<VoteInstruction> signed : instructionsById.values()) {
-        InstructionResults.Item item =
-            requireNonNull(itemsById.get(signed.getFirst().proposalId()));
-        ObjectNode row = report.withArrayProperty("results").addObject();
-        exitCode = Math.max(exitCode, awaitBallots(session, signed.getFirst(), item, row));
+        InstructionResults.Item item = itemsById.get(signed.getFirst().proposalId());
+        if (item == null) {
+          report
+              .withArrayProperty("unconfirmed_proposal_ids")
+              .add(signed.getFirst().proposalId().toHex());
+        } else {
+          ObjectNode row = report.withArrayProperty("results").addObject();
+          exitCode = Math.max(exitCode, awaitBallots(session, signed.getFirst(), item, row));
+        }
       }
     }
     output.printResult(
@@ -82,6 +102,20 @@ final class BallotsSubmitCommand implements Callable<Integer> {
             .put("proved", false)
             .put("unproved", "each status and message, and which signed ballots the chain holds"));
     return exitCode;
+  }
+
+  /** Returns the requests. The instructions on one proposal share one, and so one result. */
+  private static List<List<VoteInstruction>> partitionByProposal(
+      Collection<List<VoteInstruction>> groups) {
+    List<List<VoteInstruction>> parts = new ArrayList<>();
+    for (List<VoteInstruction> group : groups) {
+      if (parts.isEmpty()
+          || parts.getLast().size() + group.size() > BallotsSignCommand.MAX_INSTRUCTION_COUNT) {
+        parts.add(new ArrayList<>());
+      }
+      parts.getLast().addAll(group);
+    }
+    return parts;
   }
 
   private List<VoteInstruction> readInstructions(Genesis genesis) throws IOException {

@@ -173,8 +173,9 @@ final class FaultyNode implements AutoCloseable {
     }
     var createBody = bodiesByPath.get(exchange.getRequestURI().getPath());
     if (createBody != null) {
+      String query = exchange.getRequestURI().getQuery();
       Map<String, String> parameters =
-          Splitter.on('&').withKeyValueSeparator('=').split(exchange.getRequestURI().getQuery());
+          query == null ? Map.of() : Splitter.on('&').withKeyValueSeparator('=').split(query);
       return new Answer(200, createBody.apply(parameters));
     }
     return switch (fault) {

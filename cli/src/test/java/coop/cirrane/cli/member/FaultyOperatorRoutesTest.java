@@ -26,9 +26,11 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -190,7 +192,7 @@ class FaultyOperatorRoutesTest {
     return directory.resolve("file-" + fileCount++);
   }
 
-  private static Path signInstruction(String officerId, Digest proposalId) {
+  private static Path signInstruction(String officerId, Digest... proposalIds) {
     Path file = createFilePath();
     CommandResult.runCommand(
             "ballots",
@@ -201,7 +203,7 @@ class FaultyOperatorRoutesTest {
             "--reason=minutes",
             "--output=" + file,
             "yes",
-            proposalId)
+            List.of(proposalIds))
         .assertExitCode(0);
     return file;
   }
@@ -317,6 +319,36 @@ class FaultyOperatorRoutesTest {
         submitInstructions(listFaultyNodes(faultyCount), TIMEOUT, boardDecisionId, "ann", "bob")
             .assertExitCode(1);
     assertTrue(result.path("unproved").asText().contains("status"), result.toString());
+  }
+
+  /** The first request is full with the instructions on 64 proposals. */
+  @Test
+  void submitCastsNothingBeforeARefusalOrReportsWhatItHasCast() {
+    Digest[] ids =
+        IntStream.range(0, 64)
+            .mapToObj(index -> cluster.createProposal("open-board-" + index, "1"))
+            .peek(proposal -> client.submit(proposal, ApiCluster.TIMEOUT).join())
+            .map(SignedProposal::id)
+            .toArray(Digest[]::new);
+    openProposal("board-last");
+    Object[] words = {
+      "ballots",
+      "submit",
+      signInstruction("ann", ids),
+      signInstruction("bob", ids),
+      signInstruction("ann", Digest.ZERO)
+    };
+    runCommand(List.of(getHonestNode(0)), TIMEOUT, words).assertExitCode(1);
+    JsonNode result =
+        submitInstructions(List.of(getHonestNode(0)), TIMEOUT, ids[0], "ann").assertExitCode(1);
+    assertEquals("awaiting_officers", result.at("/results/0/status").asText());
+
+    faultyNodes
+        .getFirst()
+        .replaceBodies(BoardRoutes.SUBMIT_PATH + "/dry-run", _ -> new byte[] {'{', '}'});
+    result = runCommand(listFaultyNodes(1), TIMEOUT, words).assertExitCode(3);
+    assertEquals(Collections.nCopies(64, "cast"), result.findValuesAsText("status"));
+    assertEquals(Digest.ZERO.toHex(), result.at("/unconfirmed_proposal_ids/0").asText());
   }
 
   @ParameterizedTest

@@ -15,20 +15,28 @@ public record BoardRoutes(BoardService service, ReplicaGateway gateway) {
 
   public void register(Router router) {
     router.addPublicRoute("POST", SUBMIT_PATH, this::submitInstructions);
+    router.addPublicRoute("POST", SUBMIT_PATH + "/dry-run", this::checkInstructions);
     router.addOperatorRoute("GET", LIST_PATH + "{proposal_id}", this::listInstructions);
   }
 
   private ApiResponse submitInstructions(ApiRequest request) throws InterruptedException {
-    List<VoteInstruction> instructions =
-        gateway.runQuery(
-            request,
-            () -> {
-              List<VoteInstruction> parsed =
-                  request.parseBody(VoteInstruction.Document.class).instructions();
-              parsed.forEach(service::verifyInstruction);
-              return parsed;
-            });
-    return ApiResponse.createJson(service.submitInstructions(instructions));
+    return ApiResponse.createJson(service.submitInstructions(readInstructions(request)));
+  }
+
+  private ApiResponse checkInstructions(ApiRequest request) throws InterruptedException {
+    service.checkInstructions(readInstructions(request));
+    return ApiResponse.createJson(Map.of());
+  }
+
+  private List<VoteInstruction> readInstructions(ApiRequest request) throws InterruptedException {
+    return gateway.runQuery(
+        request,
+        () -> {
+          List<VoteInstruction> parsed =
+              request.parseBody(VoteInstruction.Document.class).instructions();
+          parsed.forEach(service::verifyInstruction);
+          return parsed;
+        });
   }
 
   private ApiResponse listInstructions(ApiRequest request) {

@@ -44,6 +44,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -234,23 +235,32 @@ public final class BoardService implements AutoCloseable {
    * Stores all of {@code instructions}, which are verified, or none. Blocks until they are durable.
    */
   InstructionResults submitInstructions(List<VoteInstruction> instructions) {
+    return runSubmission(() -> addSubmittedInstructions(instructions));
+  }
+
+  /** Throws what {@link #submitInstructions} would refuse them with, and stores nothing. */
+  void checkInstructions(List<VoteInstruction> instructions) {
+    var _ = runSubmission(() -> createRows(requireBoard(instructions.getFirst()), instructions));
+  }
+
+  private <T> T runSubmission(Supplier<T> task) {
     if (!submissionPermits.tryAcquire()) {
       throw new ApiException(
           ErrorCode.OVERLOADED,
           MAX_WAITING_SUBMISSION_COUNT + " submissions of instructions are waiting");
     }
     try {
-      return CompletableFuture.supplyAsync(() -> addSubmittedInstructions(instructions), thread)
-          .join();
+      return CompletableFuture.supplyAsync(task, thread).join();
     } finally {
       submissionPermits.release();
     }
   }
 
-  private InstructionResults addSubmittedInstructions(List<VoteInstruction> instructions) {
-    Board board = requireBoard(instructions.getFirst());
-    List<Digest> ids = listProposalIds(instructions);
-    Map<Digest, VoteGateway.ProposalState> states = votes.findProposals(ids);
+  /** Returns the rows that {@code instructions} change, or throws the refusal of one. */
+  private Map<Digest, InstructionStore.Row> createRows(
+      Board board, List<VoteInstruction> instructions) {
+    Map<Digest, VoteGateway.ProposalState> states =
+        votes.findProposals(listProposalIds(instructions));
     Map<Digest, InstructionStore.Row> changedRows = new HashMap<>();
     for (VoteInstruction instruction : instructions) {
       long deadlineMs =
@@ -262,7 +272,13 @@ public final class BoardService implements AutoCloseable {
         appendInstruction(changedRows, instruction, deadlineMs);
       }
     }
-    writeRows(changedRows);
+    return changedRows;
+  }
+
+  private InstructionResults addSubmittedInstructions(List<VoteInstruction> instructions) {
+    Board board = requireBoard(instructions.getFirst());
+    List<Digest> ids = listProposalIds(instructions);
+    writeRows(createRows(board, instructions));
     Map<Digest, VoteGateway.CastResult> casts = castDecisions(board, ids);
     return new InstructionResults(
         node.nodeId(),

@@ -202,6 +202,7 @@ class OpenApiTest {
             "ann",
             cluster.getMemberKey(0).toPrivateKey());
     call(403, "/v1/instructions", new VoteInstruction.Document(1, List.of(instruction)));
+    call(403, "/v1/instructions/dry-run", new VoteInstruction.Document(1, List.of(instruction)));
     call(400, "/v1/operator/recovery", Map.of("tolerated_percent", 10));
     call(
         200, "/v1/operator/ballots", Map.of("vote", "abstain", "proposal_ids", List.of(open.id())));
