@@ -26,7 +26,9 @@
 **Cost.** One `statvfs` and two RocksDB properties per response of about 1 MiB. A node whose history does not fit now runs with a gap and a warning, where it used to exit.
 
 **Limit.** If no peer delivers a checkpoint, the catch-up is unbounded as before. The backfill needs space for the blocks between the opening of a proposal and its deadline, as the node did at that time.
-On a smaller disk it stays paused, and no newer block is pruned.
+On a smaller disk it stays paused, and no newer block is pruned (`CheckpointCrashTest.knownIssueNoBlockAfterAPausedBackfillIsPruned`). The 280 MB volume is such a disk: its history was written in about a minute
+with deadlines of 25 s, so the node runs and is ready, but its backfill stays at block 964 of 1,955. The tier's backfill on 300 MB completed in 112 s. Declaring the gap pruned would end such a pause.
+That was not built: a disk that is low only for a while would irreversibly lose history that its retention period covers.
 
 **Tests.** `LedgerSyncTest.backfillsOnlyOneResponseUntilTheDiskHasSpace`, `CheckpointCrashTest.deletesOnlyTheOrphansWhoseBlocksPeersConfirm`, `ArchiveTierTest.checksAKnownObjectWithoutLocalSpace`
 and `refillsAnEmptiedArchiveWithinTheFreeSpace`. Each fails without its part of the fix. The choice of a checkpoint was run on real nodes only, and the mirror's pause has no test.
