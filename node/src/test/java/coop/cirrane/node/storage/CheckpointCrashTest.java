@@ -148,6 +148,31 @@ class CheckpointCrashTest {
     }
   }
 
+  @Test
+  void knownIssueNoBlockAfterAPausedBackfillIsPruned() throws Exception {
+    RandomLedger ledger = RandomLedger.create(5, 15);
+    try (LedgerStorage storage = ledger.openStorage(directory.resolve("data"))) {
+      importCheckpoint(ledger, storage);
+      long checkpointHeight = ledger.getHeight();
+      assertThrows(Crash.class, () -> runBackfill(ledger, storage, 1));
+      for (int round = 0; round < 2; round++) {
+        ledger.addBlocks(30);
+        ledger.getChain().advanceTime(100_000);
+      }
+      ledger.addBlocks(30);
+      ledger.copyBlocks(storage.getLedger(), ledger.getHeight());
+      pruneHistory(ledger, storage);
+      assertEquals(0, storage.getStore().getManifest().pruned().height());
+
+      runBackfill(ledger, storage, -1);
+      // The next block tells the pruner which blocks the active state needs.
+      ledger.addBlocks(1);
+      ledger.copyBlocks(storage.getLedger(), ledger.getHeight());
+      pruneHistory(ledger, storage);
+      assertTrue(storage.getStore().getManifest().pruned().height() > checkpointHeight);
+    }
+  }
+
   static LongStream listSeeds() {
     return LongStream.range(0, Long.getLong("cirrane.seedCount", 3));
   }
