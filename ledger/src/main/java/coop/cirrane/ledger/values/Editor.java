@@ -104,7 +104,7 @@ public final class Editor {
         log.addLeaf(edit.mapKey, leaf);
       }
     }
-    obsolete.drainQueue();
+    obsolete.drainQueue(parent.countUncommittedMaps());
     if (log.size() > 0) {
       records.finishPack();
       int[] logSizes = Arrays.copyOf(tree.logSizes(), tree.logSizes().length + 1);

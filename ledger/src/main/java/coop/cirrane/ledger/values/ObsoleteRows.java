@@ -14,6 +14,9 @@ final class ObsoleteRows {
   /** Above the 13,300 such rows that one block can create, so the queue drains under any load. */
   static final int MAX_DELETION_COUNT = 16_384;
 
+  /** A stall adds empty blocks without a limit, and each holds its deletions until it is final. */
+  private static final int MAX_UNCOMMITTED_COUNT = 8;
+
   private final RowSource rows;
   private final RowChanges changes;
   private final long storedHead;
@@ -50,9 +53,10 @@ final class ObsoleteRows {
   }
 
   /** Spends the rest of the block's deletions on the queue. Must follow the last addition. */
-  void drainQueue() {
+  void drainQueue(int uncommittedCount) {
     long head = storedHead;
-    for (; head < storedTail && deletionCount < MAX_DELETION_COUNT; head++) {
+    long end = uncommittedCount < MAX_UNCOMMITTED_COUNT ? storedTail : storedHead;
+    for (; head < end && deletionCount < MAX_DELETION_COUNT; head++) {
       ByteReader reader = new ByteReader(rows.getRow(RowKeys.forDeletion(head)));
       deleteRows(
           reader.readBytes(ValueKey.MAX_BYTES),

@@ -73,6 +73,15 @@ public final class ValueMap {
     return store.table.getState(rowKey);
   }
 
+  /** Counts this map and its ancestors, as far as the table does not hold them. */
+  int countUncommittedMaps() {
+    int count = 0;
+    for (ValueMap map = this; map.parent != null; map = map.parent) {
+      count++;
+    }
+    return count;
+  }
+
   @Nullable ValueMap getParent() {
     return parent;
   }

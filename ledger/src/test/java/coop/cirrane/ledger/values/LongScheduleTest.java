@@ -86,6 +86,18 @@ class LongScheduleTest {
   }
 
   @Test
+  void theQueueWaitsWhileManyBlocksAreNotFinal() {
+    List<ValueKey> keys = createKeys(50);
+    commitSchedules(keys, ValueMap.MAX_SCHEDULED_VERSIONS);
+    ValueMap tip = model.store.load();
+    for (int count = 0; count < 8; count++) {
+      tip = buildBlock(tip, List.of(), OptionalLong.empty());
+    }
+    tip = buildBlock(tip, keys, OptionalLong.empty());
+    assertEquals(List.of(), buildBlock(tip, List.of(), OptionalLong.empty()).listChanges());
+  }
+
+  @Test
   void anAppendedVersionStoresAFractionOfItsSchedule() {
     List<ValueKey> keys = createKeys(1);
     for (int index = 0; index < 2 * ValueMap.MAX_SCHEDULED_VERSIONS; index++) {
