@@ -228,6 +228,37 @@ class InboundLimitsTest {
     assertTrue(turnCount <= 20, "5 honest frames took " + turnCount + " turns");
   }
 
+  /** Expected: a leader's frames precede those of peers that have no role and only flood. */
+  @Test
+  void knownIssueEachFrameOfALightLeaderWaitsForAFrameOfEveryFlooder() {
+    List<Throwable> failures = new CopyOnWriteArrayList<>();
+    List<Peer> flooders = createPeers(121, 1);
+    Peer leader = flooders.removeLast();
+    List<Peer> senders = new CopyOnWriteArrayList<>();
+    try (ReplicaThread thread = new ReplicaThread(failures::add)) {
+      CompletableFuture<InboundScheduler> scheduler = new CompletableFuture<>();
+      Consumer<Peer> submitFrame =
+          peer -> assertTrue(scheduler.join().submit(peer, createPayload(100)).isEmpty());
+      scheduler.complete(
+          new InboundScheduler(
+              thread,
+              timeNs::get,
+              (peer, _) ->
+                  () -> {
+                    timeNs.addAndGet(Duration.ofMillis(10).toNanos());
+                    senders.add(peer);
+                    if (senders.size() == 240) {
+                      Collections.nCopies(5, leader).forEach(submitFrame);
+                    }
+                  }));
+      thread.execute(() -> Iterables.limit(Iterables.cycle(flooders), 1_200).forEach(submitFrame));
+      TestSupport.waitUntil("all frames are delivered", () -> senders.size() == 1_205);
+    }
+    assertEquals(List.of(), failures);
+    int turnCount = senders.lastIndexOf(leader) - 239;
+    assertTrue(turnCount > 2 * 120, "5 frames took " + turnCount + " turns");
+  }
+
   private static List<Peer> createPeers(int count, int weight) {
     List<Peer> peers = new ArrayList<>();
     for (int index = 0; index < count; index++) {
