@@ -10,4 +10,5 @@ Forwarding is paced, and a signer's vote for an unknown block goes last, so the 
 
 **Test.** `aRestartForwardsNoVoteThatAStoredCertificateIncludes` failed without the fix.
 
-**Not covered.** A row also keeps only 1,024 other votes. By reading, those beyond that limit still look late after a restart, which needs a large cluster. That was not run.
+**The limit of a row.** A row also keeps only 1,024 other votes, and those beyond it looked late too: 20 simulated nodes forwarded such votes after a power loss. A restart now forwards
+a vote beyond its signer's share only if the chain contradicts it. `aRestartForwardsNoVoteThatExceededTheLimitOfItsRow` failed without that.

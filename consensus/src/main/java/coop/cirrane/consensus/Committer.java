@@ -90,6 +90,18 @@ final class Committer {
     }
   }
 
+  /** Returns the blocks with valid signatures whose views the commit of {@code block} passes. */
+  private static List<Block> listAbandonedBlocks(EpochInstance instance, Block block) {
+    return instance.tree.getBlocksFrom(block.header().parentView() + 1).stream()
+        .filter(
+            pending ->
+                (pending.view() <= block.view() || block.header().closesEpoch())
+                    && !pending.hash().equals(block.hash())
+                    && pending.hasValidSignatures())
+        .map(PendingBlock::block)
+        .toList();
+  }
+
   private void commitBlock(EpochInstance instance, ExecutedBlock executed, Optional<Head> head) {
     Block block = executed.block();
     checkState(
@@ -101,6 +113,7 @@ final class Committer {
     shared.forkDetector.onCommitted(block, instance.certificates.getUncommittedFinalizations());
     shared.outbox.onCommitted(executed);
     shared.offenses.onCommitted(executed);
+    shared.offenses.onAbandoned(listAbandonedBlocks(instance, block));
 
     shared.blockClock.onCommitted();
     shared.backlog.onCommitted(block);

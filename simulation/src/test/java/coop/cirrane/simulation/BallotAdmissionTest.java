@@ -96,7 +96,7 @@ class BallotAdmissionTest extends ClusterTest {
   }
 
   @Test
-  void conflictingBlsSignaturesOfRecordsWithInvalidSignaturesAreProvedOrCountForNothing() {
+  void conflictingBlsSignaturesOfRecordsWithInvalidSignaturesAreProved() {
     startWithFaultyNode(SCRIPTED);
     rotateLeaderUntil(SimulatedNode::isHonest);
     SignedProposal proposal = decidePage();
@@ -110,10 +110,7 @@ class BallotAdmissionTest extends ClusterTest {
                         RecordForger.invalidateSignature(
                             adversary, forgeRecord(0, proposal, choices)))
                 .toList()));
-    advanceSeconds(10);
-    assertTrue(
-        !cluster.getInvariants().isBallotRecorded("n0000", proposal.id())
-            || !cluster.getInvariants().getOffenses().isEmpty());
+    assertOffenseIsProved();
   }
 
   @ParameterizedTest(name = "secondChoices={0}")

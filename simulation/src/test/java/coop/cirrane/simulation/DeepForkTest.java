@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -156,6 +157,36 @@ class DeepForkTest extends ClusterTest {
     sendFinalization(node, rival, 3, true);
     advanceSeconds(5);
     assertEquals(isInOldEpoch, node.getStatus().phase() == ReplicaStatus.Phase.HALTED);
+  }
+
+  @Test
+  @Tag("known-issue")
+  void knownIssueAForkNamesNobodyIfTheOwnBlockOfItsViewLacksAFinalization() {
+    start(createOptions(1, 4).setBehavior(0, SCRIPTED));
+    SimulatedNode node = cluster.getNode(2);
+    submitProposals(node, 3);
+    advanceSeconds(1);
+    Block rival = createRivalBlock(node);
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, _, message) ->
+                !(message instanceof Message.Vote vote
+                    && vote.statement().kind() == VoteKind.FINALIZE
+                    && vote.statement().view() == rival.view()));
+    submitProposals(node, 3);
+    advanceSeconds(1);
+    assertTrue(
+        cluster.getInvariants().getBlocks().stream()
+            .anyMatch(block -> block.view() == rival.view()));
+
+    cluster.getInvariants().disable();
+    sendFinalization(node, rival, 3, true);
+    Invariants.Fork fork = runUntilHalted(node);
+    assertEquals(
+        Optional.empty(),
+        fork.first().findEvidence(fork.second(), node.getProcess().getLedger().getVoteArchive()),
+        "once this is fixed, expect the two notarizations of that view");
   }
 
   @Test

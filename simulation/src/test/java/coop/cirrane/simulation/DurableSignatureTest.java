@@ -25,6 +25,7 @@ import coop.cirrane.core.vote.Views;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.simulation.byzantine.Adversary;
 import coop.cirrane.simulation.cluster.Behavior;
+import coop.cirrane.simulation.cluster.ClusterOptions;
 import coop.cirrane.simulation.cluster.Messages;
 import coop.cirrane.simulation.cluster.NodeProcess;
 import coop.cirrane.simulation.cluster.SimulatedDisk.History;
@@ -536,6 +537,18 @@ class DurableSignatureTest extends OffenseTest {
   }
 
   /** The log still has the votes of windows that have moved to their rows. */
+  @Test
+  void aRestartForwardsNoVoteThatExceededTheLimitOfItsRow() {
+    start(
+        new ClusterOptions(
+            1, IntStream.range(0, 20).mapToObj(index -> index < 4 ? 100 : 1).toList()));
+    submitProposals(100);
+    advanceSeconds(35);
+    restartHonestNodes(Restart.POWER_LOSS);
+    advanceSeconds(5);
+    assertNoForwarding();
+  }
+
   @Test
   void aRestartForwardsNoVoteThatAStoredCertificateIncludes() {
     for (int count = 0; count < 4; count++) {

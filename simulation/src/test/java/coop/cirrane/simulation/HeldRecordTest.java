@@ -1,6 +1,7 @@
 package coop.cirrane.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -18,6 +19,7 @@ import coop.cirrane.core.range.Anchor;
 import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.range.VoterAttestation;
+import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.simulation.byzantine.RecordForger;
 import coop.cirrane.simulation.cluster.Behavior;
 import coop.cirrane.simulation.cluster.NodeProcess;
@@ -357,6 +359,61 @@ class HeldRecordTest extends OffenseTest {
     holder.getDisk().setLastDamagedHeight(0);
     holder.getDisk().setHistory(SimulatedDisk.History.COMPLETE);
     advanceSeconds(2);
+    assertProved();
+  }
+
+  @Test
+  void aPairWithTwoAnchorsWaitsUntilANodeHasTheirBlocks() {
+    passProposal(LIFETIME);
+    Anchor first = signRecord(0, passProposal(LIFETIME), "y").record().anchor();
+    Anchor second = signRecord(0, passProposal(LIFETIME), "y").record().anchor();
+    advanceSeconds(1);
+    cluster.getNodes().forEach(node -> node.getDisk().setLastDamagedHeight(second.height()));
+    send(getHolder(0), createMessage(signRecord(0, first, 0, "y")));
+    send(getHolder(0), createMessage(signRecord(0, second, 0, "n")));
+    advanceSeconds(45);
+    assertEquals(List.of(), listOffenseKinds());
+
+    getHolder(0).getDisk().setLastDamagedHeight(0);
+    advanceSeconds(2);
+    assertProved();
+  }
+
+  @ParameterizedTest(name = "isCountedFirst={0}")
+  @ValueSource(booleans = {false, true})
+  void aChoiceThatOnlyAnAbandonedBlockHoldsIsCompared(boolean isCountedFirst) {
+    Digest openingHash = passProposal(LIFETIME);
+    SubmittedRecord counted = signRecord(0, openingHash, "y");
+    if (isCountedFirst) {
+      recordBallots(counted);
+    }
+    rotateLeaderUntil(leader -> leader.getIndex() == 0);
+    SimulatedNode leader = cluster.getLeader();
+    SubmittedRecord abandoned = signRecord(0, openingHash, "n");
+    boolean[] isProposed = {false};
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, _, message) -> {
+              isProposed[0] |=
+                  message instanceof Message.BlockProposal proposal
+                      && proposal.block().block().listRecords().contains(abandoned.record());
+              return !(isProposed[0]
+                  && message instanceof Message.Vote
+                  && carries(message, VoteKind.NOTARIZE));
+            });
+    leader.execute(replica -> replica.onMessage(leader.getId(), createMessage(abandoned)));
+    cluster.runUntil("the leader proposes the record", TIMEOUT, () -> isProposed[0]);
+    cluster.advanceTime(Duration.ofMillis(100));
+    leader.pause();
+    cluster.runUntil("another node leads", TIMEOUT, () -> !cluster.getLeader().equals(leader));
+    cluster.getNetwork().heal();
+    assertProposalPasses();
+    assertFalse(isRecorded(abandoned));
+    if (!isCountedFirst) {
+      SimulatedNode next = cluster.getLeader();
+      next.execute(replica -> replica.onMessage(leader.getId(), createMessage(counted)));
+    }
     assertProved();
   }
 

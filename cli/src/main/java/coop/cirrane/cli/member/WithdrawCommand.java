@@ -120,13 +120,19 @@ public final class WithdrawCommand implements Callable<Integer> {
         if (receipt.isPresent()) {
           return receipt.get();
         }
-        if (opening == Opening.SEEN) {
+        if (refusal.getError().code() == ErrorCode.DUPLICATE) {
+          // The chain holds a withdrawal, whose outcome waits behind other decisions.
+          opening = Opening.UNKNOWN;
+        } else if (opening == Opening.SEEN) {
           // Exit code 1 would say that the proposal is decided.
           throw new CommandException(
-              ExitCode.BAD_INPUT, "the proposal stays open: " + refusal.getMessage(), refusal);
+              ExitCode.BAD_INPUT,
+              "the withdrawal is refused, and the proposal has no outcome: " + refusal.getMessage(),
+              refusal);
+        } else {
+          updateOpening(session, proposalId);
+          delayMs = opening == Opening.SEEN ? 0 : OPENING_POLL_INTERVAL_MS;
         }
-        updateOpening(session, proposalId);
-        delayMs = opening == Opening.SEEN ? 0 : OPENING_POLL_INTERVAL_MS;
       }
       outcome
           .handle((_, _) -> true)
@@ -153,10 +159,11 @@ public final class WithdrawCommand implements Callable<Integer> {
     try {
       return Optional.of(session.call((client, timeout) -> client.getReceipt(proposalId, timeout)));
     } catch (ApiException e) {
-      if (code == ErrorCode.NOT_OPEN && e.getError().code() == ErrorCode.NOT_FOUND) {
+      boolean mayBeOpen = code == ErrorCode.NOT_OPEN || code == ErrorCode.DUPLICATE;
+      if (mayBeOpen && e.getError().code() == ErrorCode.NOT_FOUND) {
         return Optional.empty();
       }
-      throw code == ErrorCode.NOT_OPEN ? e : refusal;
+      throw mayBeOpen ? e : refusal;
     }
   }
 

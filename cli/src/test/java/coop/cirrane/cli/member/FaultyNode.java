@@ -29,6 +29,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** A proxy of node 0 that drops the WebSocket upgrade, and applies a fault to each request. */
 final class FaultyNode implements AutoCloseable {
@@ -67,6 +68,7 @@ final class FaultyNode implements AutoCloseable {
   private final AtomicInteger receiptRequestCount = new AtomicInteger();
   private final AtomicInteger submissionCount = new AtomicInteger();
   private volatile Predicate<String> isRateLimited = _ -> false;
+  private final Map<String, Supplier<ErrorCode>> refusalsByPath = new ConcurrentHashMap<>();
   private volatile Runnable beforeRequest = () -> {};
   private volatile int slowByteCount;
   private volatile boolean isHeadUnavailable;
@@ -136,6 +138,11 @@ final class FaultyNode implements AutoCloseable {
     editsByPath.put(path, edit);
   }
 
+  /** Answers each request of the route {@code path} with a refusal, and forwards none. */
+  void refuseRequests(String path, Supplier<ErrorCode> getCode) {
+    refusalsByPath.put(path, getCode);
+  }
+
   private void serveRequest(HttpExchange exchange) throws IOException {
     if (fault == Fault.STALL) {
       return;
@@ -170,6 +177,10 @@ final class FaultyNode implements AutoCloseable {
     beforeRequest.run();
     if (isHeadUnavailable && target.startsWith("/v1/head")) {
       return createRefusal(ErrorCode.UNAVAILABLE);
+    }
+    var getCode = refusalsByPath.get(exchange.getRequestURI().getPath());
+    if (getCode != null) {
+      return createRefusal(getCode.get());
     }
     var createBody = bodiesByPath.get(exchange.getRequestURI().getPath());
     if (createBody != null) {

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ObjectArrays;
 import coop.cirrane.cli.CommandResult;
+import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.node.TestSupport;
 import coop.cirrane.node.api.ApiCluster;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -210,6 +212,31 @@ class MemberCommandsTest {
             .asText());
     assertEquals("withdrawn", run(0, "tally", proposalId).get("outcome").asText());
     assertTrue(run(0, "list", "--open").get("proposals").isEmpty());
+  }
+
+  @Test
+  void withdrawWaitsForTheOutcomeOfAWithdrawalThatTheChainHolds() throws IOException {
+    String proposalId =
+        propose(0, "dispatch_rule", "open-duplicate", "1", "--no-wait").get("proposal_id").asText();
+    Object[] arguments = {"withdraw", proposalId, "--member-key", cluster.getMemberKeyFile(0)};
+    try (FaultyNode node = new FaultyNode(cluster)) {
+      AtomicInteger refusalCount = new AtomicInteger();
+      node.refuseRequests(
+          "/v1/withdrawals",
+          () -> {
+            if (refusalCount.incrementAndGet() == 2) {
+              run(0, arguments);
+            }
+            return ErrorCode.DUPLICATE;
+          });
+      JsonNode result =
+          CommandResult.runCommand(
+                  List.of(arguments),
+                  List.of("--node", node.getUrl(), "--genesis", cluster.getGenesisFile()),
+                  List.of("--timeout", "90s"))
+              .getJson();
+      assertEquals("withdrawn", result.get("outcome").asText());
+    }
   }
 
   @Test

@@ -4,6 +4,7 @@ import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.evidence.EpochRecord;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.range.VoterAttestation;
+import coop.cirrane.crypto.BlsSignature;
 import org.jspecify.annotations.Nullable;
 
 /** Another voter's record, as one sender delivered it, with the progress of its comparison. */
@@ -43,8 +44,14 @@ final class HeldRecord {
   /** Whether a comparison has needed a block that this node lacked. */
   boolean awaitsHistory;
 
-  /** Whether it was taken from a final block. Only such a record can be an aggregate. */
-  boolean isFromBlock;
+  /**
+   * Whether this node took it from a block or a BLS signature, and so neither logs nor sends it.
+   * Only such a record can be an aggregate.
+   */
+  boolean isLocal;
+
+  /** The unverified second signature of its message, which is not logged. */
+  @Nullable BlsSignature blsSignature;
 
   boolean isComparedWithHeldRecords;
   boolean isVerified;

@@ -9,7 +9,9 @@ import coop.cirrane.consensus.mempool.Outbox;
 import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Sender;
+import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.Limits;
+import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.SignedClaim;
@@ -124,10 +126,10 @@ public final class OffenseDetector {
       case Message.ForwardedVotes forwarded ->
           receiver.onForwardedVotes(getCurrent().getSender(peerId), forwarded);
       case Message.Records sent when !peerId.equals(replica.identity().nodeId()) ->
-          sent.records().forEach(each -> records.addRecord(peerId, sent.epoch(), each.record()));
+          sent.records().forEach(each -> records.addRecord(peerId, sent.epoch(), each));
       case Message.InputEscalation(long epochNumber, Inputs input)
           when input.records().size() == 1 && !peerId.equals(replica.identity().nodeId()) ->
-          records.addRecord(peerId, epochNumber, input.records().getFirst());
+          records.addRecord(peerId, epochNumber, new SubmittedRecord(input.records().getFirst()));
       default -> {}
     }
   }
@@ -167,6 +169,12 @@ public final class OffenseDetector {
     if (executed instanceof BlockOutcome outcome) {
       records.onCommitted(outcome);
     }
+  }
+
+  /** Takes blocks of the current epoch with valid signatures, which a commit has just excluded. */
+  public void onAbandoned(List<Block> blocks) {
+    records.holdRecords(
+        blocks.stream().flatMap(block -> block.listRecords().stream()).toList(), false);
   }
 
   /**

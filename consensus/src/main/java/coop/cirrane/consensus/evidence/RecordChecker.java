@@ -8,11 +8,16 @@ import coop.cirrane.consensus.mempool.Outbox;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.NodeSet;
 import coop.cirrane.core.epoch.RulesVersion;
+import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.evidence.EpochRecord;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.range.ChoiceWords;
 import coop.cirrane.core.range.RangeChoices;
+import coop.cirrane.core.range.RangeRecord;
+import coop.cirrane.core.range.VoterAttestation;
+import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.engine.EngineState;
 import coop.cirrane.ledger.engine.RecordAssessment;
@@ -27,6 +32,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Works through the held records that no block has taken, at a fixed rate whatever their number.
@@ -44,6 +50,7 @@ final class RecordChecker {
   private static final int MAX_RECORDS_PER_SENDER = 32;
   private static final int MAX_WORK = 2_048;
   private static final int SIGNATURE_WORK = 24;
+  private static final int PAIRING_WORK = 600;
   private static final int COLD_PAGE_WORK = 64;
   private static final int COLD_LOAD_PER_WORK = 1_024;
 
@@ -136,7 +143,7 @@ final class RecordChecker {
   private void checkRecord(HeldRecord held, EngineState state) {
     long nowMs = replica.getNowMs();
     remainingWork -= 1 + held.record.choices().wordCount() / 4;
-    if (!held.isFromBlock) {
+    if (!held.isLocal) {
       RecordAssessment assessment = state.assessRecord(held.record, replica.getBlockTimeMs(state));
       remainingWork -= assessment.coldLoad() / COLD_LOAD_PER_WORK;
       if (assessment.refusal().isEmpty()) {
@@ -206,7 +213,10 @@ final class RecordChecker {
             .longs(MEETING_NODE_COUNT)
             .mapToInt(context.schedule::sampleByWeight)
             .toArray();
-    if (held.isFinished || held.isRecorded || clock.hasExpired(held.retentionStartMs)) {
+    if (held.isFinished
+        || held.isRecorded
+        || held.isLocal
+        || clock.hasExpired(held.retentionStartMs)) {
       records.markFinished(held);
     } else if (!context.isReplaying()
         && (held.isOwn || !Ints.contains(nodeIndexes, context.selfIndex))) {
@@ -226,10 +236,10 @@ final class RecordChecker {
   }
 
   /**
-   * Holds records of the newest final block, unless the tallies have all of their ballots. Within
-   * the work of one run, it finishes those that contradict nothing. The others stay due.
+   * Holds records from blocks, unless the tallies have all of their ballots. Within the work of one
+   * run, it finishes those that contradict nothing. The others stay due.
    */
-  void addRecordedBallots(List<HeldRecord> recorded, EngineState state) {
+  void addBlockRecords(List<HeldRecord> recorded, EngineState state) {
     long savedWork = remainingWork;
     remainingWork = MAX_WORK;
     for (HeldRecord held : recorded) {
@@ -344,12 +354,15 @@ final class RecordChecker {
           held.hasUncountedBallot = true;
           records.setDueMs(held, replica.getNowMs());
         },
-        () -> {
-          held.awaitsHistory = true;
-          if (!held.isReleased && shareRecord(held)) {
-            records.setDueMs(held, replica.getNowMs() + RetentionClock.FORWARD_INTERVAL_MS);
-          }
-        });
+        () -> awaitHistory(held));
+  }
+
+  /** A block can return from a backfill, a repair or the archive. */
+  private void awaitHistory(HeldRecord held) {
+    held.awaitsHistory = true;
+    if (!held.isReleased && shareRecord(held)) {
+      records.setDueMs(held, replica.getNowMs() + RetentionClock.FORWARD_INTERVAL_MS);
+    }
   }
 
   /** Returns false if a limit interrupts the comparison. */
@@ -393,7 +406,7 @@ final class RecordChecker {
           evidence.forEach(outbox::addOwnEvidence);
           held.isComparedWithHeldRecords = true;
         },
-        () -> held.isComparedWithHeldRecords = true);
+        () -> awaitHistory(held));
     return false;
   }
 
@@ -429,19 +442,56 @@ final class RecordChecker {
 
   /** Releases a record that neither the current keys verify, nor those of its message's epoch. */
   private boolean verifyRecord(HeldRecord held) {
-    long currentNumber = replica.getFinalizedState().epoch().number();
-    for (long epochNumber : new LinkedHashSet<>(List.of(currentNumber, held.epoch))) {
+    boolean isAggregate = held.record.attestation() instanceof VoterAttestation.Aggregate;
+    // In another epoch, the index of an aggregate's signer can be that of another voter.
+    long firstNumber = isAggregate ? held.epoch : replica.getFinalizedState().epoch().number();
+    for (long epochNumber : new LinkedHashSet<>(List.of(firstNumber, held.epoch))) {
       Epoch epoch = held.isVerified ? null : replica.ledger().findEpoch(epochNumber).orElse(null);
       if (epoch != null && epoch.rulesVersion() >= RulesVersion.FOURTH) {
-        remainingWork -= SIGNATURE_WORK;
+        remainingWork -= isAggregate ? PAIRING_WORK : SIGNATURE_WORK;
         held.isVerified = held.record.verify(replica.scheme(), epoch);
         held.epoch = held.isVerified ? epochNumber : held.epoch;
       }
     }
     if (!held.isVerified) {
       records.releaseRecord(held);
+      holdBlsSignature(held);
     }
     return held.isVerified;
+  }
+
+  /** A leader can count the BLS signature of a record whose Ed25519 signature is invalid. */
+  private void holdBlsSignature(HeldRecord invalid) {
+    BlsSignature signature = invalid.blsSignature;
+    invalid.blsSignature = null;
+    Snapshot snapshot = replica.ledger().findEpoch(invalid.epoch).map(Epoch::snapshot).orElse(null);
+    int nodeIndex = snapshot == null ? -1 : snapshot.indexOfVoter(invalid.voterNumber);
+    if (signature == null || snapshot == null || nodeIndex < 0) {
+      return;
+    }
+    NodeSet signers = NodeSet.of(snapshot.nodeCount(), IntStream.of(nodeIndex));
+    replica
+        .scheme()
+        .aggregate(List.of(signature))
+        .ifPresent(
+            compressed -> {
+              RangeRecord record =
+                  new RangeRecord(
+                      invalid.record.anchor(),
+                      invalid.record.choices(),
+                      new VoterAttestation.Aggregate(signers, compressed));
+              HeldRecord held =
+                  new HeldRecord(
+                      invalid.sequence,
+                      invalid.senderId,
+                      new EpochRecord(invalid.epoch, record),
+                      invalid.voterNumber);
+              held.isLocal = true;
+              held.isOwn = invalid.isOwn;
+              held.retentionStartMs = invalid.retentionStartMs;
+              held.dueMs = replica.getNowMs();
+              var _ = records.tryAddRecord(held);
+            });
   }
 
   /** Runs {@code read} on a worker. Does nothing during another read, or the pause after it. */

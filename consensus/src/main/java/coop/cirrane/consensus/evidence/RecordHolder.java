@@ -1,12 +1,13 @@
 package coop.cirrane.consensus.evidence;
 
 import com.google.common.collect.Sets;
+import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.mempool.Outbox;
+import coop.cirrane.consensus.protocol.SubmittedRecord;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.evidence.EpochRecord;
 import coop.cirrane.core.range.RangeRecord;
-import coop.cirrane.core.range.VoterAttestation;
 import coop.cirrane.ledger.engine.BlockOutcome;
 import coop.cirrane.ledger.engine.EngineState;
 import java.util.ArrayList;
@@ -24,8 +25,8 @@ import java.util.stream.Stream;
  * journal/held-records.md.
  */
 final class RecordHolder {
-  /** The expected number of nodes that read stored blocks for a record of a final block. */
-  private static final int READER_COUNT = 16;
+  /** The expected number of nodes that check an abandoned block, or a block's removed pages. */
+  private static final int DRAWN_NODE_COUNT = 16;
 
   private final ReplicaContext replica;
   private final RetentionClock clock;
@@ -55,12 +56,13 @@ final class RecordHolder {
   /**
    * Requires a sender of the current snapshot. One that is ignored can still incriminate itself.
    */
-  void addRecord(String senderId, long epochNumber, RangeRecord record) {
-    if (!(record.attestation() instanceof VoterAttestation.Single)
-        || !(replica.getFinalizedState() instanceof EngineState state)) {
+  void addRecord(String senderId, long epochNumber, SubmittedRecord submitted) {
+    if (!(replica.getFinalizedState() instanceof EngineState state)) {
       return;
     }
-    HeldRecord added = createRecord(nextSequence++, senderId, new EpochRecord(epochNumber, record));
+    HeldRecord added =
+        createRecord(nextSequence++, senderId, new EpochRecord(epochNumber, submitted.record()));
+    added.blsSignature = submitted.blsSignature().orElse(null);
     CurrentEpoch current = getCurrent.get();
     int selfIndex = current.context().selfIndex;
     if ((added.isOwn || !current.isIgnored(senderId))
@@ -132,38 +134,49 @@ final class RecordHolder {
     if (records.getByteCount() > 0) {
       compareWithBlock(outcome);
     }
-    // The nodes that followed the chain have compared what a replay commits.
-    if (!outcome.skippingRecords().isEmpty() && !getCurrent.get().context().isReplaying()) {
-      holdSkippingRecords(outcome);
-    }
+    // Execution compares no ballot past its deadline.
+    holdRecords(outcome.skippingRecords(), true);
   }
 
-  /** Execution compares no ballot past its deadline, and a faulty leader need not have sent it. */
-  private void holdSkippingRecords(BlockOutcome outcome) {
-    Snapshot snapshot = outcome.epoch().snapshot();
-    int selfIndex = getCurrent.get().context().selfIndex;
-    // A leader cannot predict this draw, and an overload does not make every node read.
-    boolean readsRemovedPages =
-        selfIndex >= 0
-            && replica.host().getRandom().nextLong(snapshot.totalWeight())
-                < (long) READER_COUNT * snapshot.getWeight(selfIndex);
-    List<HeldRecord> skipping = new ArrayList<>();
-    for (RangeRecord recorded : outcome.skippingRecords()) {
+  /**
+   * Takes verified records from blocks of the current epoch, which a faulty leader need not have
+   * sent. The nodes that followed the chain have compared what a replay passes.
+   */
+  void holdRecords(List<RangeRecord> ofBlocks, boolean isFinal) {
+    EpochContext context = getCurrent.get().context();
+    if (ofBlocks.isEmpty()
+        || context.isReplaying()
+        || !(replica.getFinalizedState() instanceof EngineState state)) {
+      return;
+    }
+    Snapshot snapshot = context.epoch.snapshot();
+    int selfIndex = context.selfIndex;
+    // A leader cannot predict this draw. It spares most nodes the work that an overload causes.
+    long scaledWeight = selfIndex < 0 ? 0 : (long) DRAWN_NODE_COUNT * snapshot.getWeight(selfIndex);
+    boolean isDrawn =
+        scaledWeight >= snapshot.totalWeight()
+            || replica.host().getRandom().nextLong(snapshot.totalWeight()) < scaledWeight;
+    List<HeldRecord> added = new ArrayList<>();
+    for (RangeRecord recorded : ofBlocks) {
+      if (!isFinal
+          && (!isDrawn || anchors.classifyAnchor(recorded, state) == RecentAnchors.Status.VOID)) {
+        continue;
+      }
       EpochRecord signed = new EpochRecord(snapshot.epoch(), recorded);
       for (int nodeIndex : recorded.attestation().listNodeIndexes(snapshot)) {
         int voterNumber = snapshot.getVoterNumber(nodeIndex);
         // No node has this ID, so each voter's recorded ballots have a quota of their own.
         HeldRecord held = new HeldRecord(nextSequence++, ":" + voterNumber, signed, voterNumber);
         held.isOwn = true;
-        held.isFromBlock = true;
-        held.isRecorded = true;
+        held.isLocal = true;
+        held.isRecorded = isFinal;
         held.isVerified = true;
-        held.retentionStartMs = readsRemovedPages ? clock.getTimeMs() : ReplicaContext.NEVER_MS;
+        held.retentionStartMs = isDrawn ? clock.getTimeMs() : ReplicaContext.NEVER_MS;
         held.dueMs = replica.getNowMs();
-        skipping.add(held);
+        added.add(held);
       }
     }
-    checker.addRecordedBallots(skipping, (EngineState) replica.getFinalizedState());
+    checker.addBlockRecords(added, state);
   }
 
   private void compareWithBlock(BlockOutcome outcome) {
@@ -244,6 +257,6 @@ final class RecordHolder {
   }
 
   Stream<LogEntry> streamCarriedEntries() {
-    return records.streamRecords().filter(held -> !held.isFromBlock).map(HeldRecord::toLogEntry);
+    return records.streamRecords().filter(held -> !held.isLocal).map(HeldRecord::toLogEntry);
   }
 }

@@ -77,9 +77,9 @@ final class SignatureLog {
     isUrgent |= isEntryUrgent;
   }
 
-  /** Writes the state that the record has at the next write. Every node has those of a block. */
+  /** Writes the state that the record has at the next write. */
   void addRecord(HeldRecord held) {
-    if (!held.isFromBlock) {
+    if (!held.isLocal) {
       unwrittenRecords.add(held);
       isUrgent |= !held.isLogged;
     }

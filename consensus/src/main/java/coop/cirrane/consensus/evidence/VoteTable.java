@@ -178,8 +178,8 @@ final class VoteTable implements EpochVerifier.Listener {
   }
 
   /**
-   * Takes back an entry of an earlier process. Requires an epoch that has started. A row omits the
-   * votes that its certificates include, so they look late, and would delay those that are.
+   * Takes back an entry of an earlier process. Requires an epoch that has started. The votes that a
+   * row omits look late, and would delay those that are.
    */
   void restoreEntry(LogEntry.WindowEntry entry) {
     VoteWindow window = getWindow(entry.getEpochView());
@@ -187,8 +187,9 @@ final class VoteTable implements EpochVerifier.Listener {
         window,
         entry,
         (signerIndex, vote) -> {
-          boolean isInRow = window.wasReduced && window.isCertified(signerIndex, vote.statement());
-          holdVote(window, signerIndex, vote, !isInRow);
+          boolean wasOmitted =
+              window.wasReduced && window.isOmittedFromRow(signerIndex, vote.statement());
+          holdVote(window, signerIndex, vote, !wasOmitted);
         });
     evictIfFull();
   }

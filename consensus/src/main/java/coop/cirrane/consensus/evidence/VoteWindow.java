@@ -340,7 +340,6 @@ final class VoteWindow {
     certificates
         .values()
         .forEach(each -> entries.add(new LogEntry.VerifiedVote(start.epoch(), each)));
-    int maxCount = Math.ceilDiv(MAX_STORED_VOTE_COUNT, verifier.epoch.snapshot().nodeCount());
     votesBySigner.forEach(
         (signerIndex, held) -> {
           Stream<Statement> statements = held.streamStatements();
@@ -349,7 +348,7 @@ final class VoteWindow {
                 statements
                     .filter(statement -> !isCertified(signerIndex, statement))
                     .sorted(Comparator.comparing(statement -> !isDissenting(statement)))
-                    .limit(maxCount);
+                    .limit(getMaxStoredCountPerSigner());
           }
           statements.forEach(
               statement ->
@@ -372,7 +371,20 @@ final class VoteWindow {
             || other.attestation().streamSigners().allMatch(certificate.attestation()::hasSigner));
   }
 
-  boolean isCertified(int signerIndex, Statement statement) {
+  private int getMaxStoredCountPerSigner() {
+    return Math.ceilDiv(MAX_STORED_VOTE_COUNT, verifier.epoch.snapshot().nodeCount());
+  }
+
+  /** Returns whether a row would omit a further vote, and the chain does not contradict it. */
+  boolean isOmittedFromRow(int signerIndex, Statement statement) {
+    SignerVotes held = votesBySigner.get(signerIndex);
+    return isCertified(signerIndex, statement)
+        || (held != null
+            && !isDissenting(statement)
+            && held.streamStatements().count() >= getMaxStoredCountPerSigner());
+  }
+
+  private boolean isCertified(int signerIndex, Statement statement) {
     OfVote certificate = certificates.get(statement);
     return certificate != null && certificate.attestation().hasSigner(signerIndex);
   }

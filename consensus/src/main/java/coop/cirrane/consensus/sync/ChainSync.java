@@ -121,8 +121,15 @@ public final class ChainSync {
     addHint(Optional.of(peerId), height, Tuning.SYNC_HINT_DELAY_MS);
   }
 
+  /** A guest can be a banned node that never answers, so its claim leads to a drawn peer. */
   public void onLaterEpochClaimed(String peerId) {
-    addHint(Optional.of(peerId), getHeight() + 1, Tuning.SYNC_EPOCH_HINT_DELAY_MS);
+    boolean isSource =
+        replica.getFinalizedState().epoch().snapshot().indexOf(peerId) >= 0
+            || replica.config().bootstrapPeerIds().contains(peerId);
+    addHint(
+        Optional.of(peerId).filter(_ -> isSource),
+        getHeight() + 1,
+        Tuning.SYNC_EPOCH_HINT_DELAY_MS);
   }
 
   private void addHint(Optional<String> peerId, long height, long delayMs) {

@@ -217,6 +217,9 @@ class ResumeTest {
     node.signStatement(Statement.createNullify(0));
     node.nullifyWindow();
     node.recovery.checkCertificate(node.createCertificate(Statement.createNullify(1), ALL_NODES));
+    assertFalse(
+        node.recovery.needsCertificate(
+            node.createCertificate(Statement.createNullify(1), ALL_NODES)));
     node.recovery.onQuery(1, new Message.RecoveryQuery(0, 1, false));
 
     assertEquals(List.of(), node.sentMessages);

@@ -18,16 +18,36 @@ import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.crypto.Ed25519PublicKey;
+import coop.cirrane.crypto.ModelledSignatureScheme;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SignerTest {
   private final SignerFixture fixture = new SignerFixture(JournalRecord.NEW_JOURNAL);
+
+  @Test
+  @Tag("known-issue")
+  void knownIssueAFloorInADistantEpochOutlastsAKeyRotation() {
+    fixture.process(new SigningRequest.RaiseFloor(new EpochView(1_000_000, 0)));
+    Signer rotated =
+        new Signer(
+            ModelledSignatureScheme.createEd25519Signer(new byte[] {3}),
+            ModelledSignatureScheme.createBlsSigner(new byte[] {4}),
+            fixture);
+    assertTrue(
+        rotated
+            .process(List.of(SignerFixture.createVote(1, VoteKind.NOTARIZE, 0, 1)))
+            .getFirst()
+            .refusal()
+            .isPresent(),
+        "once this is fixed, expect a signature");
+  }
 
   @ParameterizedTest(name = "{0}({1}), then {2}({3}) of block {4}: {5}")
   @CsvSource({

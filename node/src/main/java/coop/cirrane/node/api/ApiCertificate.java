@@ -1,5 +1,6 @@
 package coop.cirrane.node.api;
 
+import coop.cirrane.core.keys.SecretReader;
 import coop.cirrane.node.config.TlsKeyPairs;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -96,7 +97,7 @@ final class ApiCertificate implements AutoCloseable {
   private List<String> readFiles() throws IOException {
     return List.of(
         Files.readString(certificateFile, StandardCharsets.ISO_8859_1),
-        Files.readString(keyFile, StandardCharsets.ISO_8859_1));
+        SecretReader.readText(keyFile));
   }
 
   private Loaded parseFiles(List<String> fileContents) throws IOException {

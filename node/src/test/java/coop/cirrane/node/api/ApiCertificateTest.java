@@ -1,6 +1,7 @@
 package coop.cirrane.node.api;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.node.TestCertificate;
@@ -14,6 +15,7 @@ import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -60,6 +62,13 @@ class ApiCertificateTest {
     TestCertificate renewed = TestCertificate.generate(Instant.now().plus(Duration.ofDays(90)));
     Files.writeString(certificateFile, expired.certificatePem());
     Files.writeString(keyFile, expired.keyPem());
+    Files.setPosixFilePermissions(keyFile, PosixFilePermissions.fromString("rw-r--r--"));
+    String refusal =
+        assertThrows(
+                IllegalArgumentException.class, () -> new ApiCertificate(certificateFile, keyFile))
+            .getMessage();
+    assertTrue(refusal.contains("chmod 600"), refusal);
+    Files.setPosixFilePermissions(keyFile, PosixFilePermissions.fromString("rw-------"));
     try (ApiCluster cluster = new ApiCluster(directory);
         Resources resources = new Resources()) {
       // The node's own listener has no TLS, and its gauge would hide that of the second one.
