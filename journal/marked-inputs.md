@@ -43,6 +43,9 @@ A mark is an `InputEscalation` that goes to the leader alone, so the peer protoc
 The share of a member needs no knowledge of the others' queues. Equal turns fill at least half of a block. So if every member's rate is capped at that of a member which still waits, at least half of the total
 remains. `BlockShares` requires a quarter.
 
+**Each rule by itself.** In the overload above, with the smaller fixes in place, marks alone and shares alone each prevented every objection, and left 3,304 and 1,809 proposals unopened. So 40 nodes do not tell them apart. Both stay,
+because each closes what the other leaves to a faulty leader, as the table below shows.
+
 **The price.** The earlier manual bounded the wait of *every* input in a backlog. No honest leader can keep that bound, which was the bug. It now holds for each node's oldest proposal and record, and for every input of an owner below its share.
 Before, a leader that feigned a backlog could already hold a member's node to about 21 proposals a second, because the node refused the rest.
 
@@ -56,15 +59,18 @@ Before, a leader that feigned a backlog could already hold a member's node to ab
 ## What else changed
 
 - A new leader compared its pace with that of the skipped windows before it, and left after its first blocks. It now assumes a backlog if the last block is over 1.5 s old.
+- A successor in an overload was taken for silent when it had no block 400 ms after an escalation, although it sent heartbeats. In a backlog it now has its term's time. With four forced changes in an overload, that
+  had cost three further windows, and now costs one, in which the leader was really silent. A faulty leader gains 1.1 s by it.
 - The rates of a backlog follow block times, so a node that has replayed the chain does not take its replay for the usual rate.
 - A member's backlog resent nothing while any of its proposals opened, and marks would have kept that true for ever. It now resends what a later proposal has overtaken.
 
 ## What failed
 
 - **Counting only proposals in flight for escalations too.** Hundreds of late proposals then hid a timely one from an idle cluster, which an existing test showed.
+- **Forgiving the leader the time in which a node was cut off.** The test passed without that change, probably because a node that skips windows starts the term's clock again. We kept only the test.
 - **Two planted faults were caught by luck**, at seeds 125 and 497 of 500, and the change moved the first out of reach. Both now have a scripted scenario, which also runs without the planted fault.
 
 ## Tests
 
-`BacklogRecoveryTest`, `BacklogTermTest.oldProposalsEndATermOnlyFarBelowTheUsualRate` and `aMassExpiryEndsNoTerm` failed without the fix, and the expected failure of `OverloadRecoveryTest` passes.
+`BacklogRecoveryTest`, `BacklogTermTest.oldProposalsEndATermOnlyFarBelowTheUsualRate`, `aMassExpiryEndsNoTerm` and `aSuccessorInABacklogHasItsTermsTimeForItsFirstBlock` failed without the fix, and the expected failure of `OverloadRecoveryTest` passes.
 The other cases of `BacklogTermTest` hold the bounds on a faulty leader. The censors of `LeaderTermTest` now drop marks too, since a mark would otherwise deliver the omitted input. Their limits are unchanged.

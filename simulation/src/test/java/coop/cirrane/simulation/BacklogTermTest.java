@@ -4,23 +4,32 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.protocol.Terms;
+import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.simulation.byzantine.TermObjector;
+import coop.cirrane.simulation.cluster.Behavior;
+import coop.cirrane.simulation.cluster.ClusterOptions;
 import coop.cirrane.simulation.cluster.Messages;
+import coop.cirrane.simulation.cluster.NodeProcess;
 import coop.cirrane.simulation.cluster.SimulatedCluster;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import coop.cirrane.simulation.cluster.VotePattern;
 import coop.cirrane.simulation.scenario.Configs;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -152,6 +161,69 @@ class BacklogTermTest extends ClusterTest {
               }
             });
     assertEquals(isRateUsual, termMs == 14_000, "the term lasted " + termMs + " ms");
+  }
+
+  @Test
+  void aNodeThatWasCutOffDoesNotBlameTheLeaderForThatTime() {
+    startCluster(4, 50);
+    Runnable submitLoad = () -> submit(loadedNode, 0, 3_000);
+    runFor(1_500, submitLoad);
+    cluster.getNetwork().partition(List.of(node));
+    SignedProposal held = submit(node, 1, 1);
+    runFor(8_000, submitLoad);
+    cluster.getNetwork().heal();
+    runFor(6_000, submitLoad);
+
+    assertOutcome(Outcome.PASSED, held);
+  }
+
+  /** The successor sends heartbeats, while it needs 1.2 s for the inputs that it inherits. */
+  @Test
+  void aSuccessorInABacklogHasItsTermsTimeForItsFirstBlock() {
+    long[] busyUntilMs = {0};
+    Behavior slowStarter =
+        new Behavior() {
+          @Override
+          public void receive(NodeProcess process, String peerId, Message message) {
+            long delayMs = busyUntilMs[0] - cluster.getWallTimeMs();
+            if (delayMs > 0
+                && !(Messages.listProposals(message).isEmpty()
+                    && Messages.listRecords(message).isEmpty())) {
+              process.schedule(delayMs, () -> process.deliver(peerId, message));
+            } else {
+              process.deliver(peerId, message);
+            }
+          }
+        };
+    start(createOptions(1, 4).setBehavior(0, slowStarter));
+    rotateLeaderUntil(current -> current.isHonest() && isNextLeader(cluster.getNode(0)));
+    leader = cluster.getLeader();
+    loadedNode = getFollowers().getLast();
+    leader.setClockOffsetMs(-500);
+    Runnable submitLoad =
+        () -> IntStream.range(0, 3).forEach(index -> submit(loadedNode, index, LARGE_VALUE_LENGTH));
+    runFor(1_500, submitLoad);
+
+    busyUntilMs[0] = cluster.getWallTimeMs() + 1_200;
+    leader.execute(Replica::yieldLeadership);
+    runUntil(() -> false, 2_500, submitLoad);
+    assertEquals(cluster.getNode(0), cluster.getLeader());
+  }
+
+  /** See journal/false-objections.md. */
+  @Test
+  @Tag("known-issue")
+  void knownIssueOneLightNodeKeepsEveryTermShort() {
+    List<Integer> weights = List.of(1_000, 1_000, 1_000, 1_000, 1_000, 1_000, 1_000, 1_000, 1);
+    start(new ClusterOptions(1, weights).setBehavior(8, new TermObjector()));
+    Set<Long> termWindows = new HashSet<>();
+    for (int count = 0; count < 200; count++) {
+      submit(cluster.getNode(0), 0, 1);
+      cluster.advanceTime(Duration.ofMillis(150));
+      long window = Views.getWindow(cluster.getNewestStatus().view());
+      termWindows.add(cluster.getSchedule().getTerms().getTermWindow(window));
+    }
+    assertTrue(termWindows.size() >= 15, "once this is fixed, expect a few terms: " + termWindows);
   }
 
   /** A window of these blocks lasts 3.2 s, about as long as one of 600 nodes. */

@@ -488,11 +488,10 @@ public final class Pacemaker {
     if (!window.isMandatory && isDeclined && isLeaderKnown() && !isLeaderGuessed()) {
       return Optional.of(new DueNullify(view, "its leader declined or disconnected"));
     }
-    // A leader that must lead although it is slow may need its term's time for the first block.
-    boolean isSilent =
-        pace.isLeaderStalled()
-            || (isInputIgnored && !(window.isMandatory && isDeclined))
-            || isSilent();
+    // In a backlog, or if it must lead although it is slow, a leader has its term's time for a
+    // block.
+    boolean mayBeSlow = backlog.hasBacklog() || (window.isMandatory && isDeclined);
+    boolean isSilent = pace.isLeaderStalled() || (isInputIgnored && !mayBeSlow) || isSilent();
     if (isSilent || clock.getWorkMs() >= getWindowLimitMs()) {
       window.hasTimedOut = true;
       return Optional.of(
