@@ -12,9 +12,13 @@
 | **Exact fractions behind the doubles** | Chosen |
 
 CEL still sees doubles. A table per evaluation maps a rounded double to its exact value, and each operator computes on those. Rounding keeps the order, so a comparison can be wrong only if two
-different values share a double. The table sees all inputs, literals and results, and the condition then fails. It does not see CEL's integers, so a rounded result that is an integer fails too.
+different values share a double.
 
-**Cost.** `PolicyBenchmark`, one run each on a loaded machine, medians in µs:
+The first version failed the condition whenever a result shared its double with an input, a literal or any integer. A model-run test of that fix showed that this is common:
+`3.3333333333333335 * 3` rounds to 10, and so failed a rule whose limit was 500. Such a result now takes a neighboring double on the side of its value, so every comparison stays right.
+The condition fails only if no double within two steps keeps the order, or if arithmetic above 2^53 meets one of CEL's integers of that size.
+
+**Cost.** `PolicyBenchmark` on the first version, one run each on a loaded machine, medians in µs:
 
 | Rules | Before | After |
 | --- | --- | --- |
@@ -24,4 +28,4 @@ different values share a double. The table sees all inputs, literals and results
 
 The runs' ranges overlap in the first two rows. An operation counts about 20 more steps of the budget. `double()` now refuses text that is no decimal number, such as `Infinity`. A literal in a rule is still rounded to a double by CEL's parser.
 
-**Tests.** `RuleSetTest.voteDependsOnlyOnTheExactNumber`, `aPercentageLimitGivesTheVoteOfDecimalArithmetic`.
+**Tests.** `RuleSetTest.voteDependsOnlyOnTheExactNumber`, `aPercentageLimitGivesTheVoteOfDecimalArithmetic`, `noComparisonOfCloseNumbersContradictsDecimalArithmetic`.

@@ -1,5 +1,7 @@
 package coop.cirrane.node.policy.rules;
 
+import com.google.common.base.Strings;
+import com.google.common.base.Throwables;
 import dev.cel.bundle.Cel;
 import dev.cel.bundle.CelBuilder;
 import dev.cel.bundle.CelFactory;
@@ -67,14 +69,27 @@ final class Condition {
       doubleLiterals.forEach(literal -> variables.getNumbers().addExactNumber(literal));
       result =
           ScopedValue.where(DoubleArithmetic.VARIABLES, variables)
-              .call(() -> program.trace(variables, (_, value) -> budget.chargeResult(value)));
+              .call(() -> program.trace(variables, (_, value) -> onResult(variables, value)));
     } catch (CelEvaluationException e) {
       budget.chargeFailure();
-      throw new IllegalArgumentException(e.getMessage(), e);
+      // CEL's message of a failed function has only its name and arguments.
+      String message = String.valueOf(e.getMessage());
+      String detail = Strings.nullToEmpty(Throwables.getRootCause(e).getMessage());
+      throw new IllegalArgumentException(
+          message.contains(detail) ? message : message + ": " + detail, e);
     }
     if (result instanceof Boolean isMatch) {
       return isMatch;
     }
     throw new IllegalArgumentException("the condition's result is not a bool");
+  }
+
+  private static void onResult(RuleVariables variables, Object value) {
+    variables.getBudget().chargeResult(value);
+    if (!(value instanceof Double)
+        && value instanceof Number integer
+        && ExactNumbers.isLarge(integer.doubleValue())) {
+      variables.getNumbers().addLargeInteger();
+    }
   }
 }

@@ -3,18 +3,21 @@ package coop.cirrane.node.policy.rules;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.math.DoubleMath;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The exact values behind the doubles of one evaluation of the rules. A double stands for its
- * shortest decimal form, unless it is the rounding of another value. Arithmetic uses the exact
- * values, and rounds each result only for CEL. Rounding keeps the order, so a comparison can be
- * wrong only if two values share a double, and the evaluation then fails.
+ * The exact values behind the doubles of one evaluation of the rules. Arithmetic uses the exact
+ * values, and gives CEL a double for each result. That is the nearest one, or a neighbor if another
+ * value or an integer has it, so that the doubles compare as their values do. The evaluation fails
+ * if no such double exists. Any other double stands for its shortest decimal form.
  */
 final class ExactNumbers {
   /** Holds the sum of any two doubles. */
@@ -24,8 +27,11 @@ final class ExactNumbers {
 
   private static final MathContext QUOTIENT_PRECISION = new MathContext(40);
 
-  /** CEL compares a double with an integer up to this one, which no table here holds. */
-  private static final double MAX_INTEGER = 0x1p64;
+  /** The doubles that a result can get, by their distance from the nearest one. */
+  private static final int[] SHIFTS = {0, 1, -1, 2, -2};
+
+  /** Two values whose doubles are further apart are in the right order, whatever their shifts. */
+  private static final int MAX_CONFLICT_DISTANCE = 5;
 
   static final double MAX_EXACT_INTEGER = 0x1p53 - 1;
   private static final String SHARED_DOUBLE =
@@ -59,9 +65,13 @@ final class ExactNumbers {
           numerator.multiply(other.denominator), denominator.multiply(other.numerator));
     }
 
-    private boolean hasValueOf(Fraction other) {
-      return numerator.multiply(other.denominator).compareTo(other.numerator.multiply(denominator))
-          == 0;
+    private int compareValue(Fraction other) {
+      return Integer.signum(
+              numerator
+                  .multiply(other.denominator)
+                  .compareTo(other.numerator.multiply(denominator)))
+          * denominator.signum()
+          * other.denominator.signum();
     }
 
     /** Equal values give equal doubles, and a greater value gives no smaller one. */
@@ -80,6 +90,7 @@ final class ExactNumbers {
           + Math.abs((long) denominator.scale());
     }
 
+    @CanIgnoreReturnValue
     private Fraction checkSize() {
       checkArgument(
           countDigits() <= MAX_DIGIT_COUNT,
@@ -94,24 +105,47 @@ final class ExactNumbers {
 
   private final Map<Double, Fraction> roundedResults = new HashMap<>();
 
-  /** Inputs may share a double, since the rules are tried on each of their roundings. */
+  /** The results that do not have their nearest double. */
+  private final Set<Double> shiftedResults = new HashSet<>();
+
+  /** These may share a double with any value, since the rules are tried on their neighbors too. */
   private final Map<Double, Fraction> roundedInputs = new HashMap<>();
 
   private final Set<Double> sharedInputs = new HashSet<>();
   private final RuleBudget budget;
+  private boolean hasLargeInteger;
+  private boolean hasLargeArithmetic;
 
   ExactNumbers(RuleBudget budget) {
     this.budget = budget;
   }
 
+  /** Returns whether several integers round to {@code number}. */
+  static boolean isLarge(double number) {
+    return Math.abs(number) > MAX_EXACT_INTEGER;
+  }
+
+  /** CEL rounds such an integer when it compares or converts it. */
+  void addLargeInteger() {
+    hasLargeInteger = true;
+    checkArgument(!hasLargeArithmetic, SHARED_DOUBLE);
+  }
+
+  private void checkMagnitude(double number) {
+    hasLargeArithmetic |= isLarge(number);
+    checkArgument(!(hasLargeArithmetic && hasLargeInteger), SHARED_DOUBLE);
+  }
+
   /** Takes a number of a value or of a condition that is its double's decimal form. */
   void addExactNumber(double number) {
-    checkArgument(!roundedResults.containsKey(number), SHARED_DOUBLE);
+    if (!exactNumbers.contains(number) && !roundedResults.isEmpty() && Double.isFinite(number)) {
+      checkArgument(isInOrder(number, new Fraction(BigDecimal.valueOf(number))), SHARED_DOUBLE);
+    }
     exactNumbers.add(number);
   }
 
   void addRoundedInput(double number, BigDecimal value) {
-    checkArgument(!roundedResults.containsKey(number), SHARED_DOUBLE);
+    checkArgument(!hasNeighborIn(shiftedResults, number), SHARED_DOUBLE);
     Fraction earlier = roundedInputs.putIfAbsent(number, new Fraction(value));
     if (earlier != null && earlier.numerator.compareTo(value) != 0) {
       sharedInputs.add(number);
@@ -125,50 +159,79 @@ final class ExactNumbers {
 
   /** Requires {@link #hasValue}. Throws if {@code number} can stand for several values. */
   Fraction getValue(double number) {
+    checkMagnitude(number);
+    Fraction value = findValue(number);
     Fraction input = roundedInputs.get(number);
-    if (input != null) {
-      checkArgument(
-          !sharedInputs.contains(number) && !exactNumbers.contains(number) && !isInteger(number),
-          SHARED_DOUBLE);
-      return input.checkSize();
+    if (input == null) {
+      return value != null ? value : new Fraction(BigDecimal.valueOf(number));
     }
-    Fraction result = roundedResults.get(number);
-    if (result != null) {
-      return result;
-    }
-    checkArgument(!isLargeInteger(number), SHARED_DOUBLE);
-    return new Fraction(BigDecimal.valueOf(number));
+    input.checkSize();
+    checkArgument(
+        !sharedInputs.contains(number)
+            && !exactNumbers.contains(number)
+            && (value == null || value.compareValue(input) == 0),
+        SHARED_DOUBLE);
+    return input;
   }
 
-  /**
-   * Returns the double for {@code result}. Throws if another value has that double, or may have.
-   */
+  /** Returns what {@code number} stands for as an integer, an exact number or a result, if any. */
+  private @Nullable Fraction findValue(double number) {
+    boolean isExact =
+        Double.isFinite(number)
+            && (exactNumbers.contains(number)
+                || (DoubleMath.isMathematicalInteger(number) && !isLarge(number)));
+    return isExact ? new Fraction(BigDecimal.valueOf(number)) : roundedResults.get(number);
+  }
+
+  /** Returns the double for {@code result}, or throws if none keeps the order of the values. */
   double roundResult(Fraction result) {
     budget.chargeSteps(RESULT_STEP_COUNT + result.checkSize().countDigits());
-    // Adding 0.0 turns -0.0, which CEL orders below the integer 0, into 0.0.
-    double number = result.toDouble() + 0.0;
-    checkArgument(Double.isFinite(number), "the result exceeds the range of a double");
-    if (!isLargeInteger(number) && result.hasValueOf(new Fraction(BigDecimal.valueOf(number)))) {
-      addExactNumber(number);
-      return number;
+    double nearest = result.toDouble();
+    checkArgument(Double.isFinite(nearest), "the result exceeds the range of a double");
+    checkMagnitude(nearest);
+    for (int shift : SHIFTS) {
+      double number = shiftDouble(nearest, shift);
+      if (Double.isFinite(number) && isInOrder(number, result)) {
+        if (shift != 0) {
+          checkArgument(!hasNeighborIn(roundedInputs.keySet(), number), SHARED_DOUBLE);
+          shiftedResults.add(number);
+        }
+        if (result.compareValue(new Fraction(BigDecimal.valueOf(number))) == 0) {
+          exactNumbers.add(number);
+        } else {
+          roundedResults.put(number, result);
+        }
+        return number;
+      }
     }
-    Fraction earlier = roundedResults.get(number);
-    checkArgument(
-        !isInteger(number)
-            && !exactNumbers.contains(number)
-            && !roundedInputs.containsKey(number)
-            && (earlier == null || earlier.hasValueOf(result)),
-        SHARED_DOUBLE);
-    roundedResults.put(number, result);
-    return number;
+    throw new IllegalArgumentException(SHARED_DOUBLE);
   }
 
-  /** Several integers round to such a double. */
-  private static boolean isLargeInteger(double number) {
-    return isInteger(number) && Math.abs(number) > MAX_EXACT_INTEGER;
+  /** Returns whether {@code number} compares with each double in use as {@code value} does. */
+  private boolean isInOrder(double number, Fraction value) {
+    for (int distance = -MAX_CONFLICT_DISTANCE; distance <= MAX_CONFLICT_DISTANCE; distance++) {
+      Fraction other = findValue(shiftDouble(number, distance));
+      if (other != null) {
+        budget.chargeSteps(other.countDigits() + value.countDigits());
+        if (other.compareValue(value) != Integer.signum(distance)) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
-  private static boolean isInteger(double number) {
-    return DoubleMath.isMathematicalInteger(number) && Math.abs(number) <= MAX_INTEGER;
+  private static boolean hasNeighborIn(Set<Double> numbers, double number) {
+    return !numbers.isEmpty()
+        && IntStream.rangeClosed(-MAX_CONFLICT_DISTANCE, MAX_CONFLICT_DISTANCE)
+            .anyMatch(distance -> numbers.contains(shiftDouble(number, distance)));
+  }
+
+  private static double shiftDouble(double number, int distance) {
+    double shifted = number;
+    for (int count = 0; count < Math.abs(distance); count++) {
+      shifted = distance > 0 ? Math.nextUp(shifted) : Math.nextDown(shifted);
+    }
+    return shifted + 0.0; // This turns -0.0, which CEL orders below the integer 0, into 0.0.
   }
 }

@@ -89,14 +89,25 @@ class RuleSetTest {
       value / 3.0 * 3.0 == value; 0.1; NO
       value / 3.0 + value / 7.0 == value * 10.0 / 21.0; 1; NO
       value.all(each, each / 7.0 < 1.0); [1, 2, 3, 4, 5, 6]; NO
-      value >= 1.0 / 3.0; 0.3333333333333333; MANUAL
+      value >= 1.0 / 3.0; 0.3333333333333333; YES
       1.0 / 3.0 <= value; 0.3333333333333333; MANUAL
-      value / 3.0 > 0.3333333333333333; 1; MANUAL
-      value + 1e-20 > 1; 1; MANUAL
-      value + 1e-20 - 1e-20 == value; 0.5; MANUAL
-      value * 1e-200 > 0; 1e-200; MANUAL
+      value / 3.0 > 0.3333333333333333; 1; NO
+      value + 1e-20 > 1; 1; NO
+      value - 1e-20 < 1 && int(value - 1e-20) == 0; 1; NO
+      value + 2e-20 > value + 1e-20; 1; MANUAL
+      value + 1e-20 < value + 2e-20; 1; NO
+      value + 1e-20 - 1e-20 == value; 0.5; NO
+      value * 1e-200 > 0; 1e-200; NO
+      value.a + value.b > 500; {"a": 8.9, "b": 6.1000000000000005}; YES
+      value.a + value.b > 500; {"a": 0, "b": 5.1500000000000004}; YES
+      value.a * value.b > 500; {"a": 3.3333333333333335, "b": 3}; YES
+      value.a * value.b > 500; {"a": 93, "b": 72.33333333333333}; NO
+      value.a * value.b > 500; {"a": 4.3700000000000001, "b": 100}; YES
+      value.a * value.b > 500; {"a": 20000000000, "b": 800000000}; NO
+      value * 2.0 > 500; 1000000000000000001; NO
+      value * 4.0 < 18014398509481985; 4503599627370496; MANUAL
       value.a + value.b == 1; {"a": 0.12345678901234567890123, "b": 0.87654321098765432109877}; NO
-      double(value) > 500; "500.00000000000000001"; MANUAL
+      double(value) > 500; "500.00000000000000001"; NO
       value * 2.0 > 0; 1e999999999; MANUAL
       value / 0.0 > 500; 1; NO
       """)
@@ -293,6 +304,42 @@ class RuleSetTest {
     RuleSet rules = parse("version: 2\nrules: [{when: '" + condition + "', vote: yes}]");
     FixedView scheduled = FixedView.create("200", 1, OptionalLong.of(FixedView.NOW_MS + 1));
     assertEquals(expected, scheduled.evaluate(rules, createPrice("205", 3)).action());
+  }
+
+  /** The operands are a few doubles apart, and some have more digits than a double. */
+  @Test
+  void noComparisonOfCloseNumbersContradictsDecimalArithmetic() {
+    Random random = new Random(1);
+    int judgedCount = 0;
+    for (String condition :
+        List.of(
+            "value.a + value.b > value.c",
+            "value.c < value.a + value.b",
+            "value.a + value.b > value.c + value.d")) {
+      RuleSet rules = createRules(condition);
+      for (int count = 0; count < 3_000; count++) {
+        BigDecimal base = BigDecimal.valueOf(random.nextInt(1, 9), random.nextInt(2));
+        BigDecimal a = base.add(BigDecimal.valueOf(random.nextInt(-3, 4), random.nextInt(15, 18)));
+        BigDecimal b = BigDecimal.valueOf(random.nextInt(-30, 31), 17);
+        BigDecimal c = base.add(BigDecimal.valueOf(random.nextInt(-3, 4), random.nextInt(15, 18)));
+        BigDecimal d =
+            BigDecimal.valueOf(condition.endsWith("d") ? random.nextInt(-30, 31) : 0, 17);
+        String value = "{\"a\": %s, \"b\": %s, \"c\": %s, \"d\": %s}".formatted(a, b, c, d);
+        Action action = LEDGER.evaluate(rules, new KeyChange("tariff", "peak", value, 3)).action();
+        if (action != Action.MANUAL) {
+          judgedCount++;
+          assertEquals(
+              a.add(b).compareTo(c.add(d)) > 0 ? Action.NO : Action.YES, action, condition + value);
+        }
+      }
+    }
+    assertTrue(judgedCount > 1_000, "judgedCount=" + judgedCount);
+  }
+
+  @Test
+  void aFailedOperatorNamesItsCause() {
+    String reason = evaluate("value * 2.0 > 0", "1e999999999").reason();
+    assertTrue(reason.contains("needs more than 1000 digits"), reason);
   }
 
   @Test
