@@ -15,9 +15,12 @@ the 500 ms before a sync, had nothing to show which policy it had opened under.
 The files are named by the wall time of their load, since a node that starts does not know the present proposal number. A proposal that opens within the clocks' offset of a change can
 thus be judged by the neighboring policy. A release is stored, so that the old policy does not hold the ballot again. On a new disk the first policy also stands for the time before it.
 
+The first version checked only on the policy thread. A model-run test of it cut a node off, changed its policy and healed the partition. The node then executed blocks that were not final for it,
+and the replica thread cast 2 to 7 of 8 reserved ballots. A block from before the last reload now goes to the policy thread, which delays its ballots until it is final.
+
 **What stays open.** A node that loses its disk and starts with a changed policy. Its blank tally looks the same whether the proposal awaited people or the node was down, and
 holding all such proposals would end a wiped node's unaided return. `PolicyChangeTest.knownIssueANewDiskWithANewPolicyCastsABallotThatWasHeld` shows it.
 
 **Cost.** One synced file per change of the policy. A proposal from before the last change is evaluated twice; any other costs one lookup in a sorted set.
 
-**Tests.** `PolicyChangeTest.aBallotThatAwaitedTheBoardOnlyAfterTheOutcomeIsHeld`, `thePolicyAtTheOpeningHoldsABallotThatTheNodeHasNotJudged`, `aNewDiskHoldsWhatItsFirstPolicyLeavesToPeople`.
+**Tests.** `PolicyChangeTest.aBallotThatAwaitedTheBoardOnlyAfterTheOutcomeIsHeld`, `thePolicyAtTheOpeningHoldsABallotThatTheNodeHasNotJudged`, `thePolicyAtTheOpeningHoldsABallotOfABlockThatArrivesLate`, `aNewDiskHoldsWhatItsFirstPolicyLeavesToPeople`.

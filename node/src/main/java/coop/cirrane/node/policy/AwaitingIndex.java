@@ -270,13 +270,17 @@ final class AwaitingIndex {
 
   /**
    * Returns up to {@code limit} open positions that follow {@code after} and {@code offset} more.
+   * It omits those that wait for their turn at the rules, which one member can prolong.
    */
   List<Item> listOpen(BallotCursor after, int offset, int limit, Optional<String> type) {
     List<Item> items = new ArrayList<>();
     int skipCount = offset;
     for (AwaitingPage page : openPages.tailMap(after.height(), true).values()) {
       boolean isPartial = page.height == after.height();
-      if (!isPartial && type.isEmpty() && skipCount >= page.openCount) {
+      if (!isPartial
+          && type.isEmpty()
+          && page.costlyPositions.isEmpty()
+          && skipCount >= page.openCount) {
         skipCount -= page.openCount;
         continue;
       }
@@ -284,6 +288,7 @@ final class AwaitingIndex {
           position < page.size();
           position++) {
         if (!page.isOpenAndAwaiting(position)
+            || (page.costlyPositions.get(position) && page.getState(position) == State.RULES)
             || (type.isPresent() && !page.batch.listTypes(position).contains(type.get()))) {
           continue;
         }

@@ -86,6 +86,9 @@ final class AwaitingPage {
   /** The positions in the state {@link State#OPERATOR} on which only the board can vote. */
   final BitSet boardPositions = new BitSet(0);
 
+  /** The positions that wait in {@link CostlyProposals}. */
+  final BitSet costlyPositions = new BitSet(0);
+
   final byte[] states;
   final char[] reasonIndexes;
 

@@ -4,7 +4,6 @@ import coop.cirrane.node.policy.rules.RuleBudget;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -46,7 +45,6 @@ final class CostlyProposals {
   private final PolicyThread thread;
   private final Evaluator evaluator;
   private final Map<String, MemberQueue> queues = new LinkedHashMap<>();
-  private final Map<AwaitingPage, Integer> positionCounts = new HashMap<>();
 
   /** A member that joins starts level with the one that was served last. */
   private long servedStepCount;
@@ -59,15 +57,12 @@ final class CostlyProposals {
   }
 
   void addPosition(String memberId, AwaitingPage page, int position) {
-    BitSet positions =
-        queues
-            .computeIfAbsent(memberId, _ -> new MemberQueue(memberId, servedStepCount))
-            .positionsByPage
-            .computeIfAbsent(page, _ -> new BitSet());
-    if (!positions.get(position)) {
-      positions.set(position);
-      positionCounts.merge(page, 1, Integer::sum);
-    }
+    queues
+        .computeIfAbsent(memberId, _ -> new MemberQueue(memberId, servedStepCount))
+        .positionsByPage
+        .computeIfAbsent(page, _ -> new BitSet())
+        .set(position);
+    page.costlyPositions.set(position);
     if (!isScheduled) {
       isScheduled = true;
       thread.execute(this::runTask);
@@ -75,7 +70,7 @@ final class CostlyProposals {
   }
 
   int countPositions(AwaitingPage page) {
-    return positionCounts.getOrDefault(page, 0);
+    return page.costlyPositions.cardinality();
   }
 
   private void runTask() {
@@ -92,7 +87,7 @@ final class CostlyProposals {
     while (!positions.isEmpty() && stepCount < TASK_STEP_COUNT) {
       int position = positions.nextSetBit(0);
       positions.clear(position);
-      positionCounts.computeIfPresent(page, (_, count) -> count > 1 ? count - 1 : null);
+      page.costlyPositions.clear(position);
       RuleBudget budget = new RuleBudget();
       evaluator.evaluatePosition(page, position, budget);
       stepCount += PROPOSAL_STEP_COUNT + budget.getStepCount();

@@ -134,7 +134,12 @@ public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoClos
       thread.execute(() -> deferred.addPage(blanks));
       return ChoiceVector.createBlank(blanks.page.size());
     }
-    ChoiceVector choices = blanks.applyRules(rules, state);
+    RuleSet currentRules = rules; // A reload changes the history first, so it is read second.
+    // The policy thread judges a block from before a reload, whose ballots can be held.
+    ChoiceVector choices =
+        history.isReplacedSince(blanks.page.openedMs)
+            ? ChoiceVector.createBlank(blanks.page.size())
+            : blanks.applyRules(currentRules, state);
     if (!blanks.positions.isEmpty()) {
       speculativeBlanks.put(page.batch().openingHash(), blanks);
     }
@@ -203,6 +208,9 @@ public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoClos
 
   private void processTimers() {
     reloadRules();
+    if (history.isReplacedSince(thread.getWallTimeMs())) {
+      storePolicy(); // The clock was ahead at the last reload.
+    }
     deferred.processTimers();
     scanner.scanVotes();
     status = deferred.getStatus();

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The policies that this node has loaded, each in a file that is named by the wall time of its
  * load. They tell whether a proposal that the node has not judged yet opened under a policy that
- * left it to people. An invalid policy has an empty file. The policy thread owns it.
+ * left it to people. An invalid policy has an empty file. The policy thread changes it.
  */
 final class PolicyHistory {
   static final String DIRECTORY_NAME = "policies";
@@ -44,6 +44,7 @@ final class PolicyHistory {
   private final NavigableSet<Long> loadTimesMs = new TreeSet<>();
   private final Map<Long, RuleSet> rulesByLoadTime = new HashMap<>();
   private List<String> types = List.of();
+  private volatile long lastChangeMs = Long.MIN_VALUE;
 
   PolicyHistory(Path dataDirectory) throws IOException {
     directory = dataDirectory.resolve(DIRECTORY_NAME);
@@ -74,6 +75,7 @@ final class PolicyHistory {
       }
       long oldestOpeningMs = Math.min(wallTimeMs, ledgerTimeMs) - RETENTION_MS;
       deletePolicies(loadTimesMs.headSet(findLoadTimeMs(oldestOpeningMs), false));
+      lastChangeMs = loadTimesMs.size() > 1 ? loadTimesMs.last() : Long.MIN_VALUE;
     } catch (IOException e) {
       throw new UncheckedIOException(
           "cannot store the policy in " + directory + ": " + e.getMessage(), e);
@@ -92,12 +94,17 @@ final class PolicyHistory {
     return requireNonNull(loadTimesMs.floor(Math.max(timeMs, loadTimesMs.first())));
   }
 
+  /** Returns whether the policy in force at {@code openedMs} has been replaced. Thread-safe. */
+  boolean isReplacedSince(long openedMs) {
+    return openedMs < lastChangeMs;
+  }
+
   /** Returns the policy in force at {@code openedMs}, unless it still is. */
   Optional<RuleSet> findReplacedRules(long openedMs, Supplier<List<String>> listTypes) {
-    long loadTimeMs = findLoadTimeMs(openedMs);
-    if (loadTimeMs == loadTimesMs.last()) {
+    if (!isReplacedSince(openedMs)) {
       return Optional.empty();
     }
+    long loadTimeMs = findLoadTimeMs(openedMs);
     List<String> ledgerTypes = listTypes.get();
     if (!ledgerTypes.equals(types)
         || (rulesByLoadTime.size() == MAX_COMPILED_COUNT

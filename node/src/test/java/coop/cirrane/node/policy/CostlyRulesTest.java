@@ -116,4 +116,19 @@ class CostlyRulesTest {
     assertTrue(fixture.releaseHold(held));
     assertEquals(Choice.YES, fixture.getBallot(held));
   }
+
+  @Test
+  void theOperatorListsAnotherMembersProposalWhileCostlyOnesWait() {
+    List<SignedProposal> flood = createProposals(0, 12, 1_000);
+    SignedProposal failing = fixture.createProposal(1, "1");
+    fixture.commitPage(flood);
+    fixture.commitPage(List.of(failing));
+
+    assertEquals(
+        List.of(failing.id().toHex()),
+        fixture.listAwaiting().stream()
+            .map(ballot -> ballot.path("proposal_id").asText())
+            .toList());
+    assertTrue(countBallots(flood) < 12, "ballotCount=" + countBallots(flood));
+  }
 }

@@ -239,6 +239,28 @@ class PolicyChangeTest {
     assertEquals(Choice.YES, fixture.getBallot(bylaw));
   }
 
+  /** A node that catches up without a restart executes blocks that are not final for it yet. */
+  @Test
+  void thePolicyAtTheOpeningHoldsABallotOfABlockThatArrivesLate() throws IOException {
+    fixture.reload(APPROVE_ALL + BOARD + "rules: [{when: key == 'bylaw', vote: board}]");
+    SignedProposal bylaw = fixture.createProposal(new KeyChange(PolicyFixture.TYPE, "bylaw", "1"));
+    SignedProposal tariff = fixture.createProposals(1).getFirst();
+    fixture.clockOffsetMs = 5_000;
+    fixture.reload(APPROVE_ALL);
+    fixture.commitPage(List.of(bylaw, tariff));
+    assertEquals(Map.of(tariff.id(), Choice.YES), fixture.ballots);
+    assertEquals("board", getAwaitingField("awaiting"));
+  }
+
+  @Test
+  void aClockThatWasAheadAtAReloadHoldsNothingAfterItsCorrection() throws IOException {
+    fixture.clockOffsetMs = 86_400_000;
+    fixture.reload(APPROVE_ALL);
+    fixture.clockOffsetMs = 0;
+    fixture.advanceTime(1_000);
+    assertEquals(Choice.YES, fixture.getBallot(fixture.commitProposal()));
+  }
+
   @Test
   void aNewDiskHoldsWhatItsFirstPolicyLeavesToPeople() throws IOException {
     SignedProposal proposal = fixture.createProposals(1).getFirst();
