@@ -75,6 +75,49 @@ class ByteBudgetTest {
     assertEquals(fittingCount, fillBlock(1, RULE, LARGE_VALUE));
   }
 
+  private void applyChange(String type, String key, String value) {
+    chain.advanceTime(100);
+    chain.approveProposals(
+        chain.network().createProposal(type, key, value, chain.getTimeMs() + DAY_MS));
+    chain.commitEmptyBlock();
+  }
+
+  /** Expected: the bytes that the earlier rate has refilled stay available. */
+  @Test
+  void knownIssueALowerRefillRateTakesBackRefilledBytes() {
+    chain = ProposalChain.create(network.withQuotas(new Quotas(1 << 20, 1 << 30)), rulesVersion);
+    fillBlock(1, RULE, LARGE_VALUE);
+    chain.advanceTime(40_000);
+    assertEquals(Optional.empty(), check(1, RULE, LARGE_VALUE));
+
+    applyChange(ProposalType.CHARTER_CHANGE, "quotas", "{\"refill_bytes_per_day\":1048576}");
+    assertEquals(
+        Optional.of(Rejection.Code.QUOTA_EXCEEDED),
+        check(1, RULE, LARGE_VALUE).map(Rejection::code));
+  }
+
+  /** Expected: a new member starts with a full budget, and without open proposals. */
+  @Test
+  void knownIssueAMemberWithAReusedIdInheritsItsPredecessorsUse() {
+    chain = ProposalChain.create(network.withQuotas(new Quotas(1 << 20, 1 << 20)), rulesVersion);
+    String addition =
+        "{\"action\":\"add_member\",\"key\":\"%s\"}"
+            .formatted(network.getEd25519Signer(TestNetwork.getMemberId(9)).getPublicKey());
+    applyChange(ProposalType.MEMBERSHIP_CHANGE, TestNetwork.getMemberId(9), addition);
+    assertTrue(fillBlock(9, RULE, LARGE_VALUE) > 0);
+
+    applyChange(
+        ProposalType.MEMBERSHIP_CHANGE,
+        TestNetwork.getMemberId(9),
+        "{\"action\":\"remove_member\"}");
+    assertTrue(
+        chain.getState().epoch().snapshot().findMember(TestNetwork.getMemberId(9)).isEmpty());
+    applyChange(ProposalType.MEMBERSHIP_CHANGE, TestNetwork.getMemberId(9), addition);
+    assertEquals(
+        Optional.of(Rejection.Code.QUOTA_EXCEEDED),
+        check(9, RULE, LARGE_VALUE).map(Rejection::code));
+  }
+
   @Test
   void emptyBudgetAdmitsAFewGovernanceProposalsEachDay() {
     chain = ProposalChain.create(network.withQuotas(new Quotas(1 << 20, 1 << 20)), rulesVersion);
