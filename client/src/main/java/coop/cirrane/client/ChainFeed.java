@@ -5,6 +5,7 @@ import static coop.cirrane.core.receipt.VerificationException.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableSet;
+import coop.cirrane.core.Limits;
 import coop.cirrane.core.api.HeadResponse;
 import coop.cirrane.core.api.Urls;
 import coop.cirrane.core.block.ChainSegment;
@@ -17,6 +18,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -30,6 +32,15 @@ public final class ChainFeed implements AutoCloseable {
   private final RequestExecutor requests;
   private final SegmentVerifier segmentVerifier =
       new SegmentVerifier(NativeSignatureScheme.INSTANCE);
+
+  /**
+   * What a source says of itself.
+   *
+   * @param confirmationAge how long ago a node confirmed that it is current; 0 for a node itself
+   * @param timeMs its time, unless it is of an earlier release
+   * @param receiveTimeNs by {@link System#nanoTime}
+   */
+  public record Report(Duration confirmationAge, OptionalLong timeMs, long receiveTimeNs) {}
 
   public ChainFeed(ClientContext context, URI node) {
     Urls.checkServerUrl("a node's URL", node);
@@ -91,26 +102,35 @@ public final class ChainFeed implements AutoCloseable {
   }
 
   /**
-   * Returns how long ago a node confirmed that this source is current: 0 for a node itself, and its
-   * own report for a mirror. No proof covers that. It fails if the source is behind. With {@code
-   * runsBarrier}, a node must also reach a commit quorum.
+   * Returns the source's report, which no proof covers. It fails if the source is behind. With
+   * {@code runsBarrier}, a node must also reach a commit quorum.
    */
-  public CompletableFuture<Duration> checkCurrent(
+  public CompletableFuture<Report> checkCurrent(
       boolean runsBarrier, long knownEpoch, Duration timeout) {
-    CompletableFuture<Duration> phaseCheck =
+    CompletableFuture<Report> phaseCheck =
         requests.execute(
             new Query<>(
                 _ -> new RequestTarget("/v1/health").toGet(),
                 Duration.ZERO,
-                body -> parseConfirmationAge(Json.parse(body, JsonNode.class)),
+                body -> parseReport(Json.parse(body, JsonNode.class)),
                 RefusalRule.SINGLE_ATTEMPT),
             timeout);
     return runsBarrier
         ? phaseCheck.thenCompose(
-            age ->
+            report ->
                 requestBarrierHead(new RequestTarget("/v1/head"), knownEpoch, timeout)
-                    .thenApply(_ -> age))
+                    .thenApply(_ -> report))
         : phaseCheck;
+  }
+
+  private static Report parseReport(JsonNode health) {
+    long timeMs = health.path("time_ms").asLong();
+    return new Report(
+        parseConfirmationAge(health),
+        timeMs > 0 && timeMs <= Limits.MAX_JSON_INTEGER
+            ? OptionalLong.of(timeMs)
+            : OptionalLong.empty(),
+        System.nanoTime());
   }
 
   private static Duration parseConfirmationAge(JsonNode health) {

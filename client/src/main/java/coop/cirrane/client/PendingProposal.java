@@ -63,6 +63,7 @@ final class PendingProposal {
 
   int retryCount;
   long retryTimeNs;
+  long refusalTimeNs;
   int hedgeCount;
   int sendCount;
   long sendTimeNs;

@@ -312,7 +312,8 @@ final class ReceiptTracker implements StreamPool.Listener {
     for (StreamConnection connection : connections) {
       if (!pending.refusers.containsKey(connection)) {
         pool.useConnection(connection, nowNs);
-        if (!(connection.hasFailed() || connection.isDown(nowNs)) || connection.lacksUpgrade()) {
+        if (!(connection.hasFailedAfter(pending.refusalTimeNs) || connection.isDown(nowNs))
+            || connection.lacksUpgrade()) {
           return true;
         }
       }
@@ -327,7 +328,9 @@ final class ReceiptTracker implements StreamPool.Listener {
             .noneMatch(refuser -> pending.deliveries.hasCopyOutside(refuser.getNode()))
         && connections.stream()
             .allMatch(
-                connection -> connection.hasFailed() || pending.refusers.containsKey(connection));
+                connection ->
+                    connection.hasFailedAfter(pending.refusalTimeNs)
+                        || pending.refusers.containsKey(connection));
   }
 
   /** Returns whether a bundle of a closed stream is unverified, and so can hold the receipt. */
@@ -459,6 +462,7 @@ final class ReceiptTracker implements StreamPool.Listener {
         pending.confirmedRefusal = error;
       }
       pending.refusers.put(connection, error.code());
+      pending.refusalTimeNs = nowNs;
       budget.recordRefusal();
       route(pending, nowNs);
       return;

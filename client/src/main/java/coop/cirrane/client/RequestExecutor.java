@@ -3,7 +3,9 @@ package coop.cirrane.client;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;
@@ -37,6 +39,14 @@ final class RequestExecutor {
   private static final long INITIAL_HEDGE_DELAY_NS = 400_000_000L;
   private static final long INITIAL_RETRY_DELAY_NS = 100_000_000L;
   private static final long MAX_DELAY_NS = 2_000_000_000L;
+
+  /** In the answer to a submission, these describe the server and not the submission. */
+  private static final ImmutableSet<ErrorCode> SERVER_REFUSAL_CODES =
+      Sets.immutableEnumSet(
+          ErrorCode.METHOD_NOT_ALLOWED,
+          ErrorCode.NOT_FOUND,
+          ErrorCode.FORBIDDEN,
+          ErrorCode.UNAUTHORIZED);
 
   private final ClientContext context;
   private final RunningClock clock;
@@ -187,6 +197,9 @@ final class RequestExecutor {
 
     /** The nodes whose last attempt gave no valid answer, not even an error. */
     private final Set<URI> unreachableNodes = new HashSet<>();
+
+    /** The nodes that take no submission from this client. */
+    private final Set<URI> unsuitableNodes = new HashSet<>();
 
     /** The nodes that have answered or failed at least once. */
     private final Set<URI> finishedNodes = new HashSet<>();
@@ -344,10 +357,23 @@ final class RequestExecutor {
       }
       if (query.refusalRule() == RefusalRule.SINGLE_ATTEMPT) {
         fail(error);
+      } else if (isSubmission && SERVER_REFUSAL_CODES.contains(error.code())) {
+        applyServerRefusal(node, error);
       } else if (query.refusalRule().isRefusal(error)) {
         applyRefusal(node, error);
       } else {
         applyError(node, RefusalRule.toFailure(node, error));
+      }
+    }
+
+    /** Such a server, as a mirror, has not judged the submission, and so confirms no refusal. */
+    private void applyServerRefusal(URI node, ApiError error) {
+      unreachableNodes.add(node);
+      unsuitableNodes.add(node);
+      if (unsuitableNodes.containsAll(nodes) && deliveries.isUnsent()) {
+        fail(error);
+      } else {
+        applyError(node, new ApiError(ErrorCode.UNAVAILABLE, node + ": " + error.message()));
       }
     }
 

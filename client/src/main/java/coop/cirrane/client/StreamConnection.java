@@ -79,6 +79,7 @@ final class StreamConnection {
   private long progressTimeNs = System.nanoTime();
   private long lastReceiptNs = System.nanoTime();
   private int failureCount;
+  private long connectFailureTimeNs = System.nanoTime();
   private long reconnectTimeNs = System.nanoTime();
 
   StreamConnection(ClientContext context, EventLoop eventLoop, URI node, Listener listener) {
@@ -109,9 +110,12 @@ final class StreamConnection {
     return lacksUpgrade;
   }
 
-  /** Returns whether the last connection has failed, and no later one has opened. */
-  boolean hasFailed() {
-    return failureCount > 0;
+  /**
+   * Returns whether an attempt to connect has failed after {@code timeNs}, and no later one has
+   * opened. An earlier failure, or the closure of an open stream, says nothing about the node now.
+   */
+  boolean hasFailedAfter(long timeNs) {
+    return failureCount > 0 && connectFailureTimeNs - timeNs > 0;
   }
 
   boolean isHealthy() {
@@ -301,6 +305,9 @@ final class StreamConnection {
   private void closeChannel(Channel failedChannel, String reason) {
     if (!failedChannel.equals(channel)) {
       return;
+    }
+    if (!isOpen) {
+      connectFailureTimeNs = System.nanoTime();
     }
     channel = null;
     bundleVerifier = new BundleVerifier(context);

@@ -39,7 +39,7 @@ final class ScriptedNode implements AutoCloseable {
   private final EventLoopGroup eventLoop =
       new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final BlockingQueue<StreamFrame> frames = new LinkedBlockingQueue<>();
-  private final CompletableFuture<Channel> stream = new CompletableFuture<>();
+  private volatile CompletableFuture<Channel> stream = new CompletableFuture<>();
   private final Channel listener;
 
   ScriptedNode() {
@@ -74,6 +74,13 @@ final class ScriptedNode implements AutoCloseable {
   /** Waits for the handshake. A pong then opens the stream. */
   void sendFrame(StreamFrame frame) {
     stream.join().writeAndFlush(new BinaryWebSocketFrame(Unpooled.wrappedBuffer(frame.encode())));
+  }
+
+  /** Closes the stream. The next frame waits for a new one. */
+  void closeStream() {
+    Channel channel = stream.join();
+    stream = new CompletableFuture<>();
+    channel.close().syncUninterruptibly();
   }
 
   /** Returns the next frame that is not a ping. */

@@ -113,6 +113,30 @@ class UnconfirmedRefusalTest {
   }
 
   @Test
+  void asksASecondNodeWhoseStreamClosedWhileTheClientWasIdle() throws InterruptedException {
+    try (ScriptedNode faulty = new ScriptedNode();
+        ScriptedNode honest = new ScriptedNode()) {
+      CirraneClient client = new CirraneClient(context, List.of(faulty.getUrl(), honest.getUrl()));
+      CompletableFuture<Boolean> connected = client.connect();
+      honest.sendFrame(new StreamFrame.Pong(true, 0));
+      honest.closeStream();
+      faulty.sendFrame(new StreamFrame.Pong(true, 0));
+      connected.join();
+      CompletableFuture<?> outcome = client.propose(proposal, Duration.ofMinutes(1));
+      refuseProposal(faulty, ErrorCode.DEADLINE_PASSED);
+
+      CompletableFuture.anyOf(
+              outcome,
+              CompletableFuture.runAsync(
+                  () -> honest.sendFrame(new StreamFrame.Pong(true, 0)),
+                  task -> Thread.ofVirtual().start(task)))
+          .join();
+      assertFalse(outcome.isDone());
+      assertInstanceOf(StreamFrame.Submit.class, honest.takeFrame());
+    }
+  }
+
+  @Test
   void reportsNoRefusalIfTheCodesDiffer() throws InterruptedException {
     second.sendFrame(new StreamFrame.Pong(true, 0));
     refuseProposal(second, ErrorCode.DEADLINE_PASSED);

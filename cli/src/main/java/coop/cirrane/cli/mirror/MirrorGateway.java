@@ -44,8 +44,11 @@ final class MirrorGateway extends LedgerGateway {
 
   @Override
   public PresentTime readPresentTime() {
+    long wallTimeMs = System.currentTimeMillis();
     return new PresentTime(
-        System.currentTimeMillis(), ledger.ledger().getFinalizedState().timestampMs(), 0);
+        wallTimeMs,
+        ledger.ledger().getFinalizedState().timestampMs(),
+        sources.computeClockOffsetMs(wallTimeMs));
   }
 
   @Override

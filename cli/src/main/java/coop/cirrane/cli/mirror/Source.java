@@ -27,6 +27,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -85,9 +86,23 @@ final class Source implements AutoCloseable {
   /** When a node last confirmed this source, by {@link System#nanoTime}; null after a failure. */
   private @Nullable Long confirmationTimeNs;
 
+  private @Nullable ClockSample clockSample;
   private long currencyCheckHeight;
   private int probesUntilCurrencyCheck;
   private boolean isClosed;
+
+  /** The source's time at some moment from {@code startNs} to {@code endNs}. */
+  private record ClockSample(long timeMs, long startNs, long endNs) {
+    /** Advances by the monotonic clock, so that a step of the wall clock shows at once. */
+    long computeOffsetMs(long wallTimeMs) {
+      long nowNs = System.nanoTime();
+      return wallTimeMs
+          - Math.clamp(
+              wallTimeMs,
+              timeMs + TimeUnit.NANOSECONDS.toMillis(nowNs - endNs),
+              timeMs + TimeUnit.NANOSECONDS.toMillis(nowNs - startNs));
+    }
+  }
 
   Source(URI url, Genesis genesis, @Nullable Path caFile) {
     this.url = url;
@@ -162,12 +177,16 @@ final class Source implements AutoCloseable {
     var _ =
         feed.checkCurrent(
                 height == currencyCheckHeight, verifier.getLatestEpoch().number(), PROBE_TIMEOUT)
-            .whenComplete((age, failure) -> finishCurrencyCheck(startNs, age, failure));
+            .whenComplete((report, failure) -> finishCurrencyCheck(startNs, report, failure));
     currencyCheckHeight = height;
   }
 
   private synchronized void finishCurrencyCheck(
-      long startNs, @Nullable Duration age, @Nullable Throwable failure) {
+      long startNs, ChainFeed.@Nullable Report report, @Nullable Throwable failure) {
+    Duration age = report == null ? null : report.confirmationAge();
+    if (report != null && report.timeMs().isPresent()) {
+      clockSample = new ClockSample(report.timeMs().getAsLong(), startNs, report.receiveTimeNs());
+    }
     currencyFault = failure == null ? null : logFault(currencyFault, describeFailure(failure));
     confirmationTimeNs = age == null ? null : startNs - age.toNanos();
     // A mirror runs no barrier for the check, and its age must not grow by an interval per hop.
@@ -278,6 +297,11 @@ final class Source implements AutoCloseable {
     return Optional.ofNullable(isAnswering() ? confirmationTimeNs : null)
         .map(timeNs -> Duration.ofNanos(System.nanoTime() - timeNs))
         .filter(age -> age.compareTo(MAX_CONFIRMATION_AGE) <= 0);
+  }
+
+  /** Returns the least distance by which {@code wallTimeMs} is ahead of its last reported clock. */
+  synchronized Optional<Long> findClockOffsetMs(long wallTimeMs) {
+    return Optional.ofNullable(clockSample).map(sample -> sample.computeOffsetMs(wallTimeMs));
   }
 
   synchronized boolean hasBlockFault() {

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -41,6 +42,9 @@ final class Sources implements AutoCloseable {
   private final RequestPacer pacer = new RequestPacer();
   private volatile int activeIndex;
 
+  /** The start of the active source's consecutive segments that end before their heads. */
+  private @Nullable Long headlessSinceNs;
+
   /** Final blocks, with the source that sent them. */
   record Fetched(ChainSegment segment, Source source) {}
 
@@ -59,8 +63,8 @@ final class Sources implements AutoCloseable {
   }
 
   /**
-   * Makes one request. Its source is replaced if it fails, or if it is slow or sends too little
-   * while a source has shown more. One thread calls it.
+   * Makes one request. Its source is replaced if it fails, if it is slow to send blocks or a head,
+   * or if it sends too little while a source has shown more. One thread calls it.
    */
   Optional<Fetched> fetchBlocks(long fromHeight, Epoch epoch) throws InterruptedException {
     pacer.awaitRequest(fromHeight);
@@ -78,7 +82,18 @@ final class Sources implements AutoCloseable {
           "its blocks end at height %d, below a valid head at height %d"
               .formatted(lastHeight, dueHeight));
     }
-    if (source.hasBlockFault() || System.nanoTime() - startNs > SLOW_ANSWER_TIME.toNanos()) {
+    // Readers see only blocks under a stored head, which comes with the block at its height.
+    if (segment.filter(found -> !found.laterHeaders().isEmpty()).isEmpty()) {
+      headlessSinceNs = segment.isPresent() ? null : headlessSinceNs;
+    } else if (ChainFeed.isShort(segment.get())) {
+      source.setBlockFault("its blocks end at height %d, before their head".formatted(lastHeight));
+    } else if (headlessSinceNs == null) {
+      headlessSinceNs = startNs;
+    }
+    if (source.hasBlockFault()
+        || System.nanoTime() - Objects.requireNonNullElse(headlessSinceNs, startNs)
+            > SLOW_ANSWER_TIME.toNanos()) {
+      headlessSinceNs = null;
       selectNextSource();
     }
     if (segment.isEmpty()) {
@@ -149,6 +164,16 @@ final class Sources implements AutoCloseable {
     return sources.stream()
         .flatMap(source -> source.findConfirmationAge().stream())
         .min(Comparator.naturalOrder());
+  }
+
+  /** Returns the median of how far {@code wallTimeMs} is ahead of the sources' clocks, or 0. */
+  long computeClockOffsetMs(long wallTimeMs) {
+    List<Long> offsetsMs =
+        sources.stream()
+            .flatMap(source -> source.findClockOffsetMs(wallTimeMs).stream())
+            .sorted(Comparator.comparingLong(Math::abs))
+            .toList();
+    return offsetsMs.isEmpty() ? 0 : offsetsMs.get((offsetsMs.size() - 1) / 2);
   }
 
   boolean isAnyAnswering() {

@@ -3,6 +3,7 @@ package coop.cirrane.cli.member;
 import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,7 +13,9 @@ import com.google.common.collect.ImmutableList;
 import coop.cirrane.cli.CommandResult;
 import coop.cirrane.cli.mirror.TestMirror;
 import coop.cirrane.client.CirraneClient;
+import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.AwaitingList;
+import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.HeadResponse;
 import coop.cirrane.core.api.KeySchedule;
 import coop.cirrane.core.api.Notification;
@@ -28,6 +31,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -247,6 +251,22 @@ class StaleSourcesTest {
         runCommand("report --from=2020-01-01 --to=2100-01-01 --timeout=90s", cluster.getUrl(1))
             .getJson();
     assertFalse(report.get("period_complete").booleanValue());
+  }
+
+  @Test
+  void mirrorsDoNotRefuseASubmissionThatANodeMayHold() throws IOException {
+    try (FaultyNode pausedNode = new FaultyNode(cluster)) {
+      pausedNode.setFault(FaultyNode.Fault.STALL);
+      URI mirrorUrl = cutOffMirror.getUrl();
+      Throwable failure =
+          cluster
+              .createClient(pausedNode.getUrl(), mirrorUrl, mirrorUrl.resolve("/"))
+              .submit(early, Duration.ofSeconds(3))
+              .handle((_, cause) -> cause)
+              .join();
+      assertEquals(
+          ErrorCode.UNAVAILABLE, assertInstanceOf(ApiException.class, failure).getError().code());
+    }
   }
 
   @Test

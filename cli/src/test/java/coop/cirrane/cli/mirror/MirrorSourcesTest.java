@@ -228,6 +228,39 @@ class MirrorSourcesTest {
   }
 
   @Test
+  void replacesASourceWhoseBlocksPassTheShownHeadsWithoutOne() throws Exception {
+    EngineChain chain = createBranch(0, false);
+    Epoch epoch = chain.getState().epoch();
+    StubSource faulty = startSource(chain, Behavior.WITHHOLDS_LAST_BLOCK);
+    StubSource honest = startSource(chain, Behavior.HONEST);
+    faulty.isDown = true;
+    honest.isDown = true;
+    Sources sources =
+        resources.add(
+            new Sources(List.of(faulty.getUrl(), honest.getUrl()), network.genesis(), null));
+    chain.vote(
+        chain.openProposals(chain.createPlainProposal(60_000)), "y", chain.listNodeIndexes());
+
+    assertTrue(sources.fetchBlocks(1, epoch).isPresent());
+
+    assertTrue(sources.getAll().getFirst().hasBlockFault());
+    assertTrue(sources.describe().getLast().isActive());
+  }
+
+  @Test
+  void isNotReadyWhileItsClockDiffersFromThoseOfItsSources() throws IOException {
+    StubSource source = startSource(createBranch(1, false), Behavior.HONEST);
+    source.health = Map.of("phase", "ready", "time_ms", System.currentTimeMillis() - 7_200_000);
+    TestMirror mirror = startMirror(source);
+
+    TestSupport.waitUntil(
+        "the mirror reports its clock", () -> mirror.get("/v1/ready").body().contains("ms ahead"));
+    assertTrue(
+        mirror.getJson("/v1/health").get("time_ms").asLong()
+            < System.currentTimeMillis() - 3_600_000);
+  }
+
+  @Test
   void isCurrentOnlyByARecentConfirmationOfANode() throws IOException {
     StubSource upstreamMirror = startSource(createBranch(1, false), Behavior.HONEST);
     upstreamMirror.health = Map.of("phase", "mirroring", "confirmation_age_ms", 3_000);

@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -28,6 +29,7 @@ final class StubSource implements AutoCloseable {
     HANGS,
     SENDS_ONE_BLOCK,
     FORGES_HEAD,
+    WITHHOLDS_LAST_BLOCK,
     CORRUPTS_BYTES
   }
 
@@ -93,6 +95,13 @@ final class StubSource implements AutoCloseable {
       exchange.sendResponseHeaders(204, -1);
       exchange.close();
       return;
+    }
+    if (behavior == Behavior.WITHHOLDS_LAST_BLOCK && segment.blocks().size() > 1) {
+      segment =
+          new ChainSegment(
+              segment.blocks().subList(0, segment.blocks().size() - 1),
+              List.of(segment.blocks().getLast().header()),
+              segment.head());
     }
     if (behavior == Behavior.FORGES_HEAD) {
       Head head = segment.head();

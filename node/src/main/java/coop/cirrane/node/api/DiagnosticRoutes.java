@@ -3,6 +3,7 @@ package coop.cirrane.node.api;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.io.Resources;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.core.api.ApiError;
 import coop.cirrane.core.api.ApiException;
@@ -75,12 +76,17 @@ final class DiagnosticRoutes {
   }
 
   private ApiResponse describePhase(ReplicaStatus status) {
+    // A health check must not queue behind the readers of the state.
+    long wallTimeMs = gateway.call(Replica::getWallTimeMs).join();
     return ApiResponse.createJson(
         Json.MAPPER
             .createObjectNode()
             .put("node_id", node.nodeId())
             .put("ledger_id", node.genesis().ledgerId().toHex())
-            .put("phase", Json.toName(status.phase())));
+            .put("phase", Json.toName(status.phase()))
+            .put(
+                "time_ms",
+                new PresentTime(wallTimeMs, 0, status.clockOffsetMs()).getReferenceTimeMs()));
   }
 
   private ApiResponse checkReadiness() {

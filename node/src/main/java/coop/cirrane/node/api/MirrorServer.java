@@ -96,20 +96,33 @@ public final class MirrorServer implements AutoCloseable {
   }
 
   private ClusterStatus checkReadiness(ClusterStatus status) {
-    Optional<String> fault = listener.getCertificate().flatMap(ApiCertificate::findFault);
+    Optional<String> fault =
+        listener.getCertificate().flatMap(ApiCertificate::findFault).or(this::findClockFault);
     if (fault.isPresent() || !requireNonNull(status.mirror()).isCurrent()) {
       throw new ApiException(ErrorCode.UNAVAILABLE, fault.orElse(status.explanation()));
     }
     return status;
   }
 
-  private static ApiResponse describePhase(ClusterStatus status, Digest ledgerId) {
+  private Optional<String> findClockFault() {
+    PresentTime present = gateway.readPresentTime();
+    long offsetMs = present.clockOffsetMs();
+    return present
+        .findClockFault()
+        .map(
+            _ ->
+                "this mirror's clock is %d ms %s those of its sources"
+                    .formatted(Math.abs(offsetMs), offsetMs > 0 ? "ahead of" : "behind"));
+  }
+
+  private ApiResponse describePhase(ClusterStatus status, Digest ledgerId) {
     return ApiResponse.createJson(
         Json.MAPPER
             .createObjectNode()
             .put("node_id", status.nodeId())
             .put("ledger_id", ledgerId.toHex())
             .put("phase", status.phase())
+            .put("time_ms", gateway.readPresentTime().getReferenceTimeMs())
             .put("confirmation_age_ms", requireNonNull(status.mirror()).confirmationAgeMs()));
   }
 

@@ -128,15 +128,23 @@ public final class NotificationReader {
    * Like {@link #readPage}, for a caller without a read barrier. A deadline event states that its
    * proposal is still open, so a page with one is read again after a barrier.
    */
-  public Notification.Page readConfirmedPage(QueryRunner runner, long nowMs)
-      throws InterruptedException {
+  public Notification.Page readConfirmedPage(QueryRunner runner) throws InterruptedException {
     var confirmingReader = new NotificationReader(archive, gateway, selection, cursor);
-    Notification.Page page = readPage(runner, nowMs);
+    Notification.Page page = readPage(runner);
     if (page.notifications().stream().noneMatch(item -> item.event() == Event.DEADLINE)) {
       return page;
     }
     gateway.awaitBarrier();
-    return confirmingReader.readPage(runner, nowMs);
+    return confirmingReader.readPage(runner);
+  }
+
+  /** Reads at the present: by this node's clock, or by its peers' if that is known to be wrong. */
+  Notification.Page readPage(QueryRunner runner) throws InterruptedException {
+    return readPage(
+        runner,
+        isSelected(Event.DEADLINE)
+            ? gateway.readPresentTime().getReferenceTimeMs()
+            : System.currentTimeMillis());
   }
 
   /** Call it once, after a read barrier. {@code nowMs} decides which deadlines are near. */

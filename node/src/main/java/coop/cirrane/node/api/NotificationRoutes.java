@@ -72,8 +72,7 @@ record NotificationRoutes(LedgerArchive archive, LedgerGateway gateway, FilterVa
     }
     gateway.awaitBarrier();
     Notification.Page page =
-        createReader(request, cursor)
-            .readPage(QueryRunner.forRequest(gateway, request), System.currentTimeMillis());
+        createReader(request, cursor).readPage(QueryRunner.forRequest(gateway, request));
     return gateway.runQuery(request, () -> ApiResponse.createJson(page));
   }
 
@@ -96,8 +95,7 @@ record NotificationRoutes(LedgerArchive archive, LedgerGateway gateway, FilterVa
     while (true) {
       Notification.Page page =
           createReader(request, requireNonNull(cursor.get()))
-              .readConfirmedPage(
-                  QueryRunner.forRequest(gateway, request), System.currentTimeMillis());
+              .readConfirmedPage(QueryRunner.forRequest(gateway, request));
       cursor.set(page.nextCursor());
       if (!page.notifications().isEmpty()) {
         return gateway.runQuery(request, () -> formatEvents(page));

@@ -26,7 +26,7 @@ public record PresentTime(long wallTimeMs, long ledgerTimeMs, long clockOffsetMs
   }
 
   /** Returns this node's wall time, or the peers' if this node's is wrong. */
-  private long getReferenceTimeMs() {
+  long getReferenceTimeMs() {
     return findClockFault().isPresent() ? wallTimeMs - clockOffsetMs : wallTimeMs;
   }
 
@@ -68,7 +68,8 @@ public record PresentTime(long wallTimeMs, long ledgerTimeMs, long clockOffsetMs
     }
     return latest.effectiveMs().orElse(0) > ledgerTimeMs
         ? requireTimeMs("a scheduled value is in force")
-        : Math.max(wallTimeMs, ledgerTimeMs);
+        // The caller can judge a later version by this time, so it must not be a wrong clock's.
+        : Math.max(getReferenceTimeMs(), ledgerTimeMs);
   }
 
   /**

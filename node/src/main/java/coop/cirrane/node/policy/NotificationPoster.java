@@ -141,7 +141,7 @@ public final class NotificationPoster implements AutoCloseable {
     Notification.Page page =
         new NotificationReader(
                 node.archive(), gateway, current.settings.selection(), current.cursor)
-            .readConfirmedPage(QueryRunner.DIRECT, clock.millis());
+            .readConfirmedPage(QueryRunner.DIRECT);
     List<Notification> unsent = page.notifications();
     while (!unsent.isEmpty()) {
       List<Notification> sent = postFirstEvents(current, unsent);

@@ -4,9 +4,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import coop.cirrane.client.MemberSigner;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.KeyChange;
+import coop.cirrane.ledger.table.KeyValue;
 import coop.cirrane.node.TestSupport;
 import java.io.IOException;
 import java.net.http.HttpResponse;
@@ -88,6 +91,34 @@ class WrongClockTest {
       assertEquals(
           503,
           repeatUntilCurrent(() -> cluster.post(WRONG_INDEX, "/v1/schedules", keys)).statusCode());
+    }
+  }
+
+  @Test
+  void aVersionThatCommitsDuringAReadIsNotJudgedByAWrongClock() {
+    long peerTimeMs = 1_800_000_000_000L;
+    var present = new PresentTime(peerTimeMs + 7_200_000, peerTimeMs - 1_000, 7_200_000);
+    assertEquals(peerTimeMs, present.getTimeMs(null, "type", "key", new KeyValue("1", 1, 0)));
+  }
+
+  @Test
+  void deadlineEventsFollowTheClocksOfThePeers(@TempDir Path directory) throws IOException {
+    try (ApiCluster started = new ApiCluster(directory)) {
+      cluster = started;
+      String target = "/v1/notifications?events=deadline&deadline_warning_ms=3600000";
+      String cursor =
+          Json.parse(cluster.get(0, target).body(), JsonNode.class).get("next_cursor").asText();
+      cluster.post(0, "/v1/proposals", cluster.createProposal("open-soon", "1"));
+      TestSupport.waitUntil(
+          "the event is due",
+          () -> cluster.get(0, target + "&after=" + cursor).body().contains("open-soon"));
+
+      setWrongClock(Duration.ofHours(2), "ms ahead");
+      String shortTarget =
+          "/v1/notifications?events=deadline&deadline_warning_ms=1000&after=" + cursor;
+      HttpResponse<String> page = repeatUntilCurrent(() -> cluster.get(WRONG_INDEX, shortTarget));
+      assertEquals(200, page.statusCode());
+      assertFalse(page.body().contains("open-soon"), page.body());
     }
   }
 
