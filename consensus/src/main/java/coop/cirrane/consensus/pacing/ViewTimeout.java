@@ -11,8 +11,18 @@ public final class ViewTimeout {
   /** A block, its notarization and its finalization each take up to one timeout. */
   private static final int TIMEOUTS_PER_COMMIT = 3;
 
+  /** So many further failures at the highest scale double the cap. */
+  private static final int FAILURES_PER_CAP = 4;
+
+  private static final long MAX_CAP_MS = 16 * Tuning.MAX_TIMEOUT_MS;
+
   private final long minTimeoutMs;
-  private final long maxTimeoutMs;
+  private final long usualCapMs;
+
+  /** Exceeds {@link #usualCapMs} only while no leader completes a block within that. */
+  private long maxTimeoutMs;
+
+  private int cappedFailureCount;
 
   /** The timeout before its cap. */
   private long scaleMs;
@@ -23,7 +33,8 @@ public final class ViewTimeout {
 
   public ViewTimeout(long minTimeoutMs) {
     this.minTimeoutMs = minTimeoutMs;
-    maxTimeoutMs = Math.max(Tuning.MAX_TIMEOUT_MS, minTimeoutMs);
+    usualCapMs = Math.max(Tuning.MAX_TIMEOUT_MS, minTimeoutMs);
+    maxTimeoutMs = usualCapMs;
     scaleMs = minTimeoutMs;
   }
 
@@ -71,7 +82,11 @@ public final class ViewTimeout {
   }
 
   private void raiseScale(long requiredMs) {
-    scaleMs = Math.clamp(requiredMs, scaleMs, 2 * TIMEOUTS_PER_COMMIT * maxTimeoutMs);
+    scaleMs = Math.clamp(requiredMs, scaleMs, getMaxScaleMs());
+  }
+
+  private long getMaxScaleMs() {
+    return 2 * TIMEOUTS_PER_COMMIT * maxTimeoutMs;
   }
 
   void onWait(long waitMs) {
@@ -80,7 +95,9 @@ public final class ViewTimeout {
 
   /** A slow leader can keep the timeout where it is, but cannot raise it this way. */
   void onWindowNotarized(long longestWaitMs) {
-    scaleMs = Math.clamp(2 * longestWaitMs, minTimeoutMs, scaleMs);
+    maxTimeoutMs = Math.clamp(2 * longestWaitMs, usualCapMs, maxTimeoutMs);
+    scaleMs = Math.clamp(2 * longestWaitMs, minTimeoutMs, Math.min(scaleMs, getMaxScaleMs()));
+    cappedFailureCount = 0;
     failedLeaderId = null;
     isClusterSlow = longestWaitMs >= minTimeoutMs;
   }
@@ -93,6 +110,10 @@ public final class ViewTimeout {
    */
   void onWindowFailed(String leaderId, boolean isLeaderHonest) {
     if (failedLeaderId != null && (isLeaderHonest || !failedLeaderId.equals(leaderId))) {
+      // The rules fix the work that a block must do, and a slow core can need longer than the cap.
+      if (scaleMs == getMaxScaleMs() && ++cappedFailureCount % FAILURES_PER_CAP == 0) {
+        maxTimeoutMs = Math.max(maxTimeoutMs, Math.min(2 * maxTimeoutMs, MAX_CAP_MS));
+      }
       raiseScale(2 * scaleMs);
     }
     failedLeaderId = leaderId;
