@@ -18,14 +18,14 @@ The first version failed the condition whenever a result shared its double with 
 `3.3333333333333335 * 3` rounds to 10, and so failed a rule whose limit was 500. Such a result now takes a neighboring double on the side of its value, so every comparison stays right.
 The condition fails only if no double within two steps keeps the order, or if arithmetic above 2^53 meets one of CEL's integers of that size.
 
-**Cost.** `PolicyBenchmark` on the first version, one run each on a loaded machine, medians in µs:
+**Cost.** `PolicyBenchmark`, one run each on a loaded machine, medians in µs:
 
-| Rules | Before | After |
-| --- | --- | --- |
-| 5 rules on type and key | 0.97 | 0.90 |
-| 4 rules with arithmetic on the current value | 3.7 | 4.0 |
-| 800 products | 246 | 289 |
+| Rules | Before | First version | With neighbors |
+| --- | --- | --- | --- |
+| 5 rules on type and key | 0.97 | 0.90 | 0.81 |
+| 4 rules with arithmetic on the current value | 3.7 | 4.0 | 7.3 |
+| 800 products | 246 | 289 | 531 |
 
-The runs' ranges overlap in the first two rows. An operation counts about 20 more steps of the budget. `double()` now refuses text that is no decimal number, such as `Infinity`. A literal in a rule is still rounded to a double by CEL's parser.
+At 3,000 such proposals a second that is about 1% of a core. An operation counts about 30 more steps of the budget. `double()` now refuses text that is no decimal number, such as `Infinity`. A literal in a rule is still rounded to a double by CEL's parser.
 
 **Tests.** `RuleSetTest.voteDependsOnlyOnTheExactNumber`, `aPercentageLimitGivesTheVoteOfDecimalArithmetic`, `noComparisonOfCloseNumbersContradictsDecimalArithmetic`.

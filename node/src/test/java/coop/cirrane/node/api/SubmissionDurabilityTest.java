@@ -11,6 +11,7 @@ import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.node.TestSupport;
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,28 @@ class SubmissionDurabilityTest {
           "the node has released the submissions",
           () ->
               cluster.get(4, "/metrics").body().contains("\ncirrane_api_stored_submissions 0.0\n"));
+    }
+  }
+
+  /** Expected: an outcome, or no 202 while one disk holds the only copy. */
+  @Test
+  void knownIssueAReceivedProposalIsLostWithItsNodesDisk(@TempDir Path directory)
+      throws IOException {
+    try (ApiCluster cluster = new ApiCluster(directory)) {
+      for (int index = 0; index < 4; index++) {
+        cluster.stopNode(index);
+      }
+      SignedProposal lost = cluster.createProposal("lost", "1");
+      assertEquals(202, cluster.post(4, "/v1/proposals", lost).statusCode());
+      Path log = cluster.getNode(4).getConfig().dataDirectory().resolve("submissions.log");
+      cluster.stopNode(4);
+      Files.delete(log);
+      cluster.startNodes(0, 1, 2, 3, 4);
+
+      SignedProposal later = cluster.createProposal("later", "1");
+      assertEquals(202, cluster.post(4, "/v1/proposals", later).statusCode());
+      assertEquals(Outcome.PASSED, awaitOutcome(cluster, later));
+      assertEquals(404, cluster.get(0, "/v1/proposals/" + lost.id() + "/tally").statusCode());
     }
   }
 }
