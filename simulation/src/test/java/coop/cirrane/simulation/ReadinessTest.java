@@ -7,13 +7,17 @@ import coop.cirrane.consensus.ReplicaStatus.Phase;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.api.ClusterStatus;
 import coop.cirrane.core.block.BodyPart;
+import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
+import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.Rejection;
 import coop.cirrane.simulation.cluster.ReleasedHistory;
 import coop.cirrane.simulation.cluster.SimulatedNode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,6 +31,26 @@ class ReadinessTest extends ClusterTest {
     Rejection rejection = results.getFirst().orElseThrow();
     assertEquals(Rejection.Code.UNAVAILABLE, rejection.code());
     return rejection.message();
+  }
+
+  /** Only the API's read barrier, which starts after 2 s and takes 2.5 s, shows the fault. */
+  @Test
+  @Tag("known-issue")
+  void knownIssueANodeThatCannotSendStaysReadyWhileItsProposalWaits() {
+    start(createOptions(1, 4));
+    SimulatedNode node = getFollowers().getFirst();
+    cluster.getNetwork().partitionOneWay(List.of(node));
+    SignedProposal held = client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME);
+    node.execute(replica -> replica.submitProposal(held));
+    for (int count = 0; count < 40; count++) {
+      SignedProposal other =
+          client.createProposal(ProposalType.DISPATCH_RULE, "key", "1", LIFETIME);
+      getFollowers().getLast().execute(replica -> replica.submitProposal(other));
+      cluster.advanceTime(Duration.ofMillis(100));
+    }
+
+    assertEquals(1, node.getStatus().pendingProposalCount());
+    assertTrue(node.isReady(), "once this is fixed, expect that it is not ready");
   }
 
   @Test

@@ -37,6 +37,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A wiped node continues a chain of rules version 4 from a checkpoint. */
@@ -209,6 +210,35 @@ class EngineCheckpointTest {
         second.keys.stream().filter(StateKeys::isImportedBlock).count()
             < first.keys.stream().filter(StateKeys::isImportedBlock).count());
     assertEquals(listImportedHeights(fresh), listImportedHeights(resumed));
+  }
+
+  @Test
+  @Tag("known-issue")
+  void knownIssueAnInterruptedImportFetchesTheWholeMapAgain() throws Exception {
+    for (int index = 0; index < 200; index++) {
+      chain.vote(
+          chain.openProposals(
+              chain.createProposal(ProposalType.DISPATCH_RULE, "k" + index, "1".repeat(16_000))),
+          "y",
+          0,
+          1,
+          2,
+          3);
+    }
+    DirectSource complete = new DirectSource(chain.store(), -1);
+    importCheckpoint(complete, new InMemoryLedgerStore());
+    InMemoryLedgerStore target = new InMemoryLedgerStore();
+    DirectSource interrupted = new DirectSource(chain.store(), complete.keys.size() - 1);
+    assertThrows(CheckpointException.class, () -> importCheckpoint(interrupted, target));
+    DirectSource resumed = new DirectSource(chain.store(), -1);
+    importCheckpoint(resumed, target);
+
+    long chunkCount = complete.keys.stream().filter(EngineKeys.MAP_CHUNK::isPrefixOf).count();
+    assertTrue(chunkCount > 2, chunkCount + " chunks");
+    assertEquals(
+        chunkCount,
+        resumed.keys.stream().filter(EngineKeys.MAP_CHUNK::isPrefixOf).count(),
+        "once this is fixed, expect 1");
   }
 
   private static List<Long> listImportedHeights(LedgerStore store) {
