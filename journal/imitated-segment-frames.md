@@ -22,8 +22,11 @@ After one damaged page, the repair fetched nothing and wrote the empty record ba
 - A repair checks each record after the first missing one against its child's parent hash, and fetches it otherwise.
 - An orphan's record that is not a block of its height counts as absent.
 
-**Cost.** Only a damaged file takes these paths. A repair decodes the blocks after the damage twice.
+A reading of that first fix found that a member can also imitate a valid empty block, which a start would execute as final: after damage to the header of the newest indexed block, or from an orphan.
+A start now moves the unindexed records that a search found to an orphan, and executes orphans only up to a verified head.
 
-**Limit.** If damage to synced data destroys the header of the newest block, and that block holds imitations, no later frame contradicts them. By reading, a start can then fail until `index/` is deleted. Only the salt would close that.
+**Cost.** Only a damaged file takes these paths. A repair decodes the blocks after the damage twice, and so does the execution of orphans, with one signature check per 256 blocks.
 
-**Tests.** All four cases of `ImitatedFrameTest` fail without the fix.
+**Limit.** An imitation can stand in for a destroyed block that is already indexed, until the repair. If that is the newest block, no child contradicts it. Only the salt would close that.
+
+**Tests.** All five cases of `ImitatedFrameTest` fail without the fix.

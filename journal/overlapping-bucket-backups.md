@@ -17,6 +17,9 @@
 **Fix.** An object's name determines its blocks, so no write can remove one, on any server. Every object starts at or before the end of one that its writer has read, so there is no hole.
 A listing omits the ranges that another includes, and the reader already changed files at an overlap. Objects with the earlier names are read as before, and are not rewritten.
 
+A model-run test of that fix found two faults. The previous release can extend its object over a newer range, and a reader then ended with the range; the listing now reads the footers of the objects that can overlap one.
+Two nodes store the same blocks with other heads, so the slower of two runs reported damage; it now compares the blocks, and requires the last head.
+
 **Cost.** Up to 1 MiB of redundant bytes per run. A run used to upload up to 64 MB again, also without a new block. Earlier releases do not see the new objects.
 
-**Tests.** `ConcurrentBackupTest`; its two cases of overlap fail without the fix.
+**Tests.** `ConcurrentBackupTest`; the cases of overlap, of an extended object and of another node's object fail without their fixes.

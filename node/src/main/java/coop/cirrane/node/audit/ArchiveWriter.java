@@ -247,7 +247,7 @@ public final class ArchiveWriter implements Closeable {
         Files.move(file, directory.resolve(file.getFileName()), StandardCopyOption.ATOMIC_MOVE);
       } else {
         if (getNextHeight() > publishedEndHeight) {
-          uploadFile(file, SegmentListing.formatRangeName(staged.getKey(), getNextHeight() - 1));
+          uploadFile(file, staged.getKey());
         }
         Files.delete(file);
       }
@@ -256,7 +256,8 @@ public final class ArchiveWriter implements Closeable {
     DurableFiles.sync(directory);
   }
 
-  private void uploadFile(Path file, String name) throws IOException {
+  private void uploadFile(Path file, long firstHeight) throws IOException {
+    String name = SegmentListing.formatRangeName(firstHeight, getNextHeight() - 1);
     hasIncompleteWrite = true;
     Path copy = directory.resolve("upload.tmp");
     try (ObjectStore store = target.url().openStore()) {
@@ -269,8 +270,32 @@ public final class ArchiveWriter implements Closeable {
     } catch (NoSuchFileException e) {
       throw new IOException(target + name + " is missing after its upload; repeat the backup", e);
     }
-    check(Files.mismatch(file, copy) < 0, "%s%s differs from what was written", target, name);
+    check(
+        Files.mismatch(file, copy) < 0 || holdsStagedBlocks(copy, firstHeight),
+        "%s%s differs from what was written",
+        target,
+        name);
     hasIncompleteWrite = false;
+  }
+
+  /** Another run can have copied the same blocks from another node, which stores other heads. */
+  private boolean holdsStagedBlocks(Path copy, long firstHeight) throws IOException {
+    try (SegmentFile file = new SegmentFile(copy, firstHeight)) {
+      boolean isEqual = firstHeight + file.readSealedCount() == getNextHeight();
+      for (long height = firstHeight; isEqual && height < getNextHeight(); height++) {
+        byte[] payload = file.readPayload(file.readSealedOffset(height), height);
+        ArchivedBlock own = readBlock(height);
+        ArchivedBlock other =
+            payload == null ? null : ByteReader.decode(payload, ArchivedBlock::read);
+        isEqual =
+            other != null
+                && other.block().hash().equals(own.block().hash())
+                && (height < getNextHeight() - 1
+                    || other.head().isPresent()
+                    || own.head().isEmpty());
+      }
+      return isEqual;
+    }
   }
 
   private void releaseResources() throws IOException {

@@ -2,7 +2,6 @@ package coop.cirrane.node.audit;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.io.MoreFiles;
 import coop.cirrane.core.receipt.VerificationException;
 import coop.cirrane.node.objectstore.ArchiveUrl;
 import coop.cirrane.node.objectstore.ObjectStore;
@@ -11,17 +10,22 @@ import coop.cirrane.node.storage.segment.SegmentFile;
 import coop.cirrane.node.storage.segment.SegmentReference;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +37,7 @@ final class SegmentListing implements Closeable {
 
   final NavigableSet<Long> firstHeights = new TreeSet<>();
 
-  private final Map<Long, String> rangeNamesByFirstHeight = new HashMap<>();
+  private final Map<Long, String> namesByFirstHeight = new HashMap<>();
   private final SegmentSource source;
   private final @Nullable Path directory;
   private @Nullable ObjectStore store;
@@ -42,16 +46,12 @@ final class SegmentListing implements Closeable {
   SegmentListing(SegmentSource source) throws IOException {
     this.source = source;
     directory = source.findNodeSegments().or(source::findDirectory).orElse(null);
-    if (directory == null) {
-      try (ObjectStore bucket = source.url().openStore()) {
-        addNames(bucket.listObjects().navigableKeySet());
-      }
-    } else {
+    ArchiveUrl url = directory == null ? source.url() : new ArchiveUrl.Directory(directory);
+    try (ObjectStore objects = url.openStore()) {
+      addSegments(objects);
+    }
+    if (directory != null) {
       // A running node writes a segment's reference before it deletes the file.
-      addNames(
-          MoreFiles.listFiles(directory).stream()
-              .map(file -> file.getFileName().toString())
-              .collect(Collectors.toCollection(TreeSet::new)));
       firstHeights.addAll(
           SegmentReference.listFirstHeights(directory.resolve(SegmentReference.DIRECTORY)));
     }
@@ -65,26 +65,62 @@ final class SegmentListing implements Closeable {
     return String.format(Locale.ROOT, "%016d-%016d.seg", firstHeight, lastHeight);
   }
 
-  /** Omits each range that another includes. The remaining ones can overlap. */
-  private void addNames(NavigableSet<String> names) {
-    long coveredHeight = 0;
-    for (String name : names) {
+  private record Extent(long firstHeight, long lastHeight, String name) {}
+
+  /** Omits each segment whose range another includes. The remaining ones can overlap. */
+  private void addSegments(ObjectStore objects) throws IOException {
+    NavigableMap<String, Long> sizesByName = objects.listObjects();
+    List<Extent> extents = new ArrayList<>();
+    for (String name : sizesByName.keySet()) {
       Matcher range = RANGE_NAME.matcher(name);
-      if (range.matches() && Long.parseLong(range.group(2)) > coveredHeight) {
-        coveredHeight = Long.parseLong(range.group(2));
-        rangeNamesByFirstHeight.put(Long.parseLong(range.group(1)), name);
+      if (range.matches()) {
+        extents.add(
+            new Extent(Long.parseLong(range.group(1)), Long.parseLong(range.group(2)), name));
       }
     }
-    firstHeights.addAll(rangeNamesByFirstHeight.keySet());
-    firstHeights.addAll(SegmentFile.parseNames(names));
+    firstHeights.addAll(SegmentFile.parseNames(sizesByName.keySet()));
+    if (extents.isEmpty()) {
+      return;
+    }
+    // An earlier release, or the writer of a directory, can have extended a segment over a range.
+    long overlapHeight =
+        Objects.requireNonNullElse(firstHeights.floor(extents.getFirst().firstHeight), 0L);
+    for (long firstHeight : List.copyOf(firstHeights.tailSet(overlapHeight))) {
+      String name = SegmentFile.formatName(firstHeight);
+      int count = readSealedCount(objects, name, sizesByName.getOrDefault(name, 0L));
+      // One without a footer stays listed, so that a reader reports it.
+      if (count > 0) {
+        firstHeights.remove(firstHeight);
+        extents.add(new Extent(firstHeight, firstHeight + count - 1, name));
+      }
+    }
+    extents.sort(
+        Comparator.comparingLong(Extent::firstHeight).thenComparingLong(Extent::lastHeight));
+    long coveredHeight = 0;
+    for (Extent extent : extents) {
+      if (extent.lastHeight > coveredHeight) {
+        coveredHeight = extent.lastHeight;
+        namesByFirstHeight.put(extent.firstHeight, extent.name);
+      }
+    }
+    firstHeights.addAll(namesByFirstHeight.keySet());
+  }
+
+  private static int readSealedCount(ObjectStore objects, String name, long byteCount)
+      throws IOException {
+    int length = SegmentFile.TRAILER_BYTES;
+    byte[] trailer = objects.readRange(name, Math.max(0, byteCount - length), length);
+    return trailer.length < length
+        ? -1
+        : SegmentFile.parseSealedCount(ByteBuffer.wrap(trailer), byteCount);
   }
 
   boolean hasRangeName(long firstHeight) {
-    return rangeNamesByFirstHeight.containsKey(firstHeight);
+    return RANGE_NAME.matcher(getName(firstHeight)).matches();
   }
 
   private String getName(long firstHeight) {
-    return rangeNamesByFirstHeight.getOrDefault(firstHeight, SegmentFile.formatName(firstHeight));
+    return namesByFirstHeight.getOrDefault(firstHeight, SegmentFile.formatName(firstHeight));
   }
 
   /** Returns the name of a segment, for messages. */

@@ -2,10 +2,13 @@ package coop.cirrane.node.storage;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import coop.cirrane.core.block.Head;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.InvalidBlockException;
+import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.LedgerStore;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.ledger.archive.LedgerArchive;
@@ -63,6 +66,9 @@ public final class LedgerStorage implements Closeable {
 
   /** The free space for new blocks and logs, beside that for a compaction of the index. */
   private static final long RESERVED_BYTES = 1L << 30;
+
+  /** One head proves all blocks before it, and costs as much as executing several. */
+  private static final int ORPHANS_PER_HEAD_CHECK = 256;
 
   /** The reserve of a small disk. */
   private static final int MAX_RESERVED_PERCENT = 15;
@@ -299,14 +305,45 @@ public final class LedgerStorage implements Closeable {
 
   /** Appends the blocks that followed a damaged one, once the log holds that one again. */
   private void replayOrphanedBlocks() {
-    for (long height = store.getManifest().tip().height() + 1; ; height++) {
-      ArchivedBlock archived = store.findOrphanedBlock(height).orElse(null);
-      if (archived == null
-          || !archived.header().parentHash().equals(ledger.getFinalizedState().blockHash())) {
-        return;
+    long height = store.getManifest().tip().height() + 1;
+    for (long lastHeight; (lastHeight = findProvedOrphanHeight()) >= height; ) {
+      for (; height <= lastHeight; height++) {
+        ArchivedBlock archived = store.findOrphanedBlock(height).orElse(null);
+        if (archived == null) {
+          return;
+        }
+        replayBlock(archived, "block " + height + " in " + log.getDirectory() + "/*.orphan");
       }
-      replayBlock(archived, "block " + height + " in " + log.getDirectory() + "/*.orphan");
     }
+  }
+
+  /**
+   * Returns the height of an orphan with a valid head that orphans link to the tip, or 0. A
+   * proposal can hold the imitation of a block, but not of its head.
+   */
+  private long findProvedOrphanHeight() {
+    LedgerState state = ledger.getFinalizedState();
+    Digest hash = state.blockHash();
+    ArchivedBlock last = null;
+    for (long height = state.height() + 1;
+        last == null
+            || (!last.header().closesEpoch() && height <= state.height() + ORPHANS_PER_HEAD_CHECK);
+        height++) {
+      ArchivedBlock archived = store.findOrphanedBlock(height).orElse(null);
+      if (archived == null || !archived.header().parentHash().equals(hash)) {
+        break;
+      }
+      hash = archived.block().hash();
+      last = archived.head().isPresent() ? archived : last;
+    }
+    if (last == null) {
+      return 0;
+    }
+    Head head = last.head().orElseThrow();
+    return head.matchesBlock(last.header())
+            && head.verify(ledger.getContext().scheme, state.epoch())
+        ? last.height()
+        : 0;
   }
 
   private void replayBlock(ArchivedBlock archived, String description) {

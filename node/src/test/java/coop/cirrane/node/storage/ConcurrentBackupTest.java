@@ -1,15 +1,23 @@
 package coop.cirrane.node.storage;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.io.MoreFiles;
+import com.sun.net.httpserver.HttpServer;
+import coop.cirrane.core.receipt.VerificationException;
+import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.node.audit.ArchiveWriter;
 import coop.cirrane.node.audit.Auditor;
 import coop.cirrane.node.audit.SegmentSource;
 import coop.cirrane.node.objectstore.ArchiveUrl;
 import coop.cirrane.node.objectstore.S3Server;
+import coop.cirrane.node.storage.segment.SegmentFile;
+import coop.cirrane.node.storage.segment.SegmentLog;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,6 +27,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backups to one prefix of a server that ignores conditional writes. */
 class ConcurrentBackupTest {
@@ -115,5 +125,70 @@ class ConcurrentBackupTest {
     finishBackup(openWriter(SegmentSource.of(copy)), 40);
     finishBackup(openWriter(SegmentSource.of(copy)), 50);
     assertEquals(50, countAuditedBlocks(SegmentSource.of(copy)));
+  }
+
+  @ParameterizedTest(name = "firstLastHeight={0}")
+  @ValueSource(ints = {0, 10})
+  void readsAnObjectThatAnEarlierReleaseExtendedOverARange(int firstLastHeight) throws IOException {
+    Path copy = directory.resolve("copy");
+    finishBackup(openWriter(SegmentSource.of(copy)), firstLastHeight);
+    TestFiles.copyDirectory(copy, server.getObjectDirectory("backup"));
+    finishBackup(openWriter(bucket), 20);
+    finishBackup(openWriter(SegmentSource.of(copy)), 30);
+    String name = SegmentFile.formatName(1);
+    Files.write(
+        server.getObjectDirectory("backup").resolve(name), Files.readAllBytes(copy.resolve(name)));
+    assertEquals(30, countAuditedBlocks(bucket));
+    finishBackup(openWriter(bucket), 40);
+    assertEquals(40, countAuditedBlocks(bucket));
+  }
+
+  @ParameterizedTest(name = "headlessHeight={0}")
+  @ValueSource(ints = {1, 2})
+  void acceptsAnotherNodesObjectOfTheSameBlocksIfItEndsWithAHead(int headlessHeight)
+      throws IOException {
+    Path other = directory.resolve("other.seg");
+    SegmentLog.writeSealedFile(
+        other,
+        1,
+        3,
+        height -> {
+          ArchivedBlock archived = storage.getStore().findArchivedBlock(height).orElseThrow();
+          assertTrue(archived.head().isPresent());
+          return (height == headlessHeight ? archived.withoutHead() : archived).encode();
+        });
+    byte[] object = Files.readAllBytes(other);
+    // The other run writes between this one's listing and its conditional upload.
+    HttpServer mock = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    mock.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            var _ = exchange.getRequestBody().readAllBytes();
+            if (exchange.getRequestMethod().equals("PUT")) {
+              exchange.sendResponseHeaders(412, -1);
+              return;
+            }
+            byte[] body =
+                exchange.getRequestURI().getPath().endsWith(".seg")
+                    ? object
+                    : "<ListBucketResult/>".getBytes(StandardCharsets.UTF_8);
+            exchange.sendResponseHeaders(200, body.length);
+            exchange.getResponseBody().write(body);
+          }
+        });
+    mock.start();
+    try {
+      String url =
+          server.getUrl("backup").replaceFirst(":[0-9]+&", ":" + mock.getAddress().getPort() + "&");
+      ArchiveWriter writer = openWriter(new SegmentSource(ArchiveUrl.parse(url)));
+      if (headlessHeight == 2) {
+        assertThrows(VerificationException.class, () -> finishBackup(writer, 2));
+      } else {
+        finishBackup(writer, 2);
+      }
+    } finally {
+      mock.stop(0);
+    }
   }
 }

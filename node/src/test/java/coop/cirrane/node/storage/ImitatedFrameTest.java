@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.node.disk.AppendLog;
 import coop.cirrane.node.storage.segment.SegmentContents;
 import coop.cirrane.node.storage.segment.SegmentFile;
@@ -15,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -108,6 +110,29 @@ class ImitatedFrameTest {
 
       assertEquals(3, maintenance.getScrubber().getRepairedBlockCount());
       assertArrayEquals(peer.getLog().read(2), storage.getLog().read(2));
+    }
+  }
+
+  /** The imitation is a valid next block, and lies in the last block, whose header is destroyed. */
+  @Test
+  void aStartExecutesNoImitationOfAValidBlock() throws IOException {
+    RandomLedger ledger = RandomLedger.create(1, 5);
+    ledger.openFilledStorage(directory).close();
+    long height = ledger.getHeight();
+    ArchivedBlock next =
+        ArchivedBlock.create(ledger.getChain().commitEmptyBlock(), Optional.empty());
+    Path path = TestFiles.listSegments(directory).getLast();
+    Files.write(path, new byte[40], StandardOpenOption.APPEND);
+    Files.write(path, encodeFrame(height + 1, next.encode()), StandardOpenOption.APPEND);
+    long firstHeight = SegmentFile.listFiles(directory.resolve("segments")).lastKey();
+    try (SegmentFile file = new SegmentFile(path, firstHeight)) {
+      TestFiles.flipBit(path, file.scan().offsets()[(int) (height - firstHeight)] + 15L);
+    }
+    for (int start = 0; start < 2; start++) {
+      try (LedgerStorage storage = ledger.openStorage(directory)) {
+        assertTrue(storage.getLedger().getFinalizedState().height() <= height);
+        ledger.copyBlocks(storage.getLedger(), height);
+      }
     }
   }
 }

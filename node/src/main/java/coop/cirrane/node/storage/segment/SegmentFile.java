@@ -34,6 +34,10 @@ public final class SegmentFile implements Closeable {
   public static final int MAX_RECORD_COUNT = 65_536;
   public static final int MISSING_OFFSET = -1;
   public static final int FRAME_HEADER_BYTES = 16;
+
+  /** The count and the magic of the footer. */
+  public static final int TRAILER_BYTES = 8;
+
   private static final int WINDOW_BYTES = 1 << 20;
   private static final int FOOTER_MAGIC = 0x43534731;
   private static final Pattern NAME = Pattern.compile("[0-9]{16}\\.seg");
@@ -96,7 +100,11 @@ public final class SegmentFile implements Closeable {
     if (length < 8) {
       return -1;
     }
-    ByteBuffer trailer = readBytes(length - 8, 8);
+    return parseSealedCount(readBytes(length - TRAILER_BYTES, TRAILER_BYTES), length);
+  }
+
+  /** Like {@link #readSealedCount}, from the last bytes of a file of {@code length} bytes. */
+  public static int parseSealedCount(ByteBuffer trailer, long length) {
     int count = trailer.getInt();
     return trailer.getInt() == FOOTER_MAGIC
             && count >= 0
@@ -149,9 +157,10 @@ public final class SegmentFile implements Closeable {
    * @param endOffsets the offset after each intact frame
    * @param lastFailedOffset the highest offset at which a failed read may have hidden a frame, or
    *     -1
+   * @param searchStartIndex the index from which on a frame can be an imitation
    */
-  public record Scan(int[] offsets, int[] endOffsets, long lastFailedOffset) {
-    static final Scan EMPTY = new Scan(new int[0], new int[0], -1);
+  public record Scan(int[] offsets, int[] endOffsets, long lastFailedOffset, int searchStartIndex) {
+    static final Scan EMPTY = new Scan(new int[0], new int[0], -1, MAX_RECORD_COUNT);
 
     boolean hasReadFailure() {
       return lastFailedOffset >= 0;
@@ -208,7 +217,10 @@ public final class SegmentFile implements Closeable {
       offset = nextOffset;
     }
     return new Scan(
-        Arrays.copyOf(offsets, count), Arrays.copyOf(endOffsets, count), lastFailedOffset);
+        Arrays.copyOf(offsets, count),
+        Arrays.copyOf(endOffsets, count),
+        lastFailedOffset,
+        searchStartIndex);
   }
 
   /**

@@ -168,8 +168,9 @@ public final class SegmentLog implements Closeable {
       try (SegmentFile file = new SegmentFile(entry.getValue(), firstHeight)) {
         scan = file.scan();
       }
+      // A record that a search found is not executed. It moves to an orphan, which needs a head.
       while (nextHeight <= maxHeight
-          && nextHeight - firstHeight < scan.count()
+          && nextHeight - firstHeight < Math.min(scan.count(), scan.searchStartIndex())
           && scan.offsets()[(int) (nextHeight - firstHeight)] != SegmentFile.MISSING_OFFSET) {
         nextHeight++;
       }
