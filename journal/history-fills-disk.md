@@ -32,3 +32,6 @@ That was not built: a disk that is low only for a while would irreversibly lose 
 
 **Tests.** `LedgerSyncTest.backfillsOnlyOneResponseUntilTheDiskHasSpace`, `CheckpointCrashTest.deletesOnlyTheOrphansWhoseBlocksPeersConfirm`, `ArchiveTierTest.checksAKnownObjectWithoutLocalSpace`
 and `refillsAnEmptiedArchiveWithinTheFreeSpace`. Each fails without its part of the fix. The choice of a checkpoint was run on real nodes only, and the mirror's pause has no test.
+
+**Kills on real nodes.** One node with 250 MB of history was killed 24 times, mostly twice in a row at one step: during and after a checkpoint, in and after a backfill, around uploads and moves, and around a prune.
+No start failed, and the audit of its data directory and archive was valid. When its holders then set a retention period, it fetched its 683 pruned blocks again.
