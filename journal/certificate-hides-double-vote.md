@@ -19,6 +19,15 @@ due, so a flood adds few statements to the comparison of each vote. A certificat
 
 **Cost.** No signature check among honest nodes (`aCertificateWithoutAConflictCostsNoCheck`). Each further certificate takes about 512 bytes of memory for 30 s, and 130 to 210 bytes in the log.
 
+Seven real nodes ran `bench --rate 100` for 15 s on three saturated cores of a busy machine, alternately before and after the change. No proposal failed, and the difference is within the noise.
+It was not timed at 600 nodes, where each view has more certificates.
+
+| Run | CPU time of the replica threads, before and after | p50 | p99 |
+| --- | --- | --- | --- |
+| 1 | 13.3 and 15.7 s | 152 and 165 ms | 239 and 276 ms |
+| 2 | 14.5 and 13.9 s | 154 and 151 ms | 220 and 228 ms |
+| 3 | 13.5 and 13.3 s | 151 and 140 ms | 249 and 206 ms |
+
 **What remains.** Certificates are not forwarded. A signature that exists only inside one node's certificate meets a rival at another node only if the rival contradicts the chain.
 
 **Tests.** `EmbeddedSignatureTest` (11 of these cases failed before), and `CertificateQueueTest.aSkippedCertificateWithAVoteThatTheJournalLacksStopsTheVoting`, which failed too.
