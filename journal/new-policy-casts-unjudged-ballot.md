@@ -18,9 +18,14 @@ thus be judged by the neighboring policy. A release is stored, so that the old p
 The first version checked only on the policy thread. A model-run test of it cut a node off, changed its policy and healed the partition. The node then executed blocks that were not final for it,
 and the replica thread cast 2 to 7 of 8 reserved ballots. A block from before the last reload now goes to the policy thread, which delays its ballots until it is final.
 
+It also trusted the clock, and deleted the policies with a later load time. A model-run test started a node with a clock 10 minutes behind, which erased the old policy and cast the reserved ballot.
+No policy is deleted for that reason now. The time of the last change moves up to the ledger's time less the monotonic time since the load, and moves back only while it is in the future.
+A start commits its fence before it judges anything, so the ledger's time is current then. If the clock was ahead at a load, and the file changes again before a running node has seen the correction,
+an older policy keeps holding ballots until that time.
+
 **What stays open.** A node that loses its disk and starts with a changed policy. Its blank tally looks the same whether the proposal awaited people or the node was down, and
 holding all such proposals would end a wiped node's unaided return. `PolicyChangeTest.knownIssueANewDiskWithANewPolicyCastsABallotThatWasHeld` shows it.
 
 **Cost.** One synced file per change of the policy. A proposal from before the last change is evaluated twice; any other costs one lookup in a sorted set.
 
-**Tests.** `PolicyChangeTest.aBallotThatAwaitedTheBoardOnlyAfterTheOutcomeIsHeld`, `thePolicyAtTheOpeningHoldsABallotThatTheNodeHasNotJudged`, `thePolicyAtTheOpeningHoldsABallotOfABlockThatArrivesLate`, `aNewDiskHoldsWhatItsFirstPolicyLeavesToPeople`.
+**Tests.** `PolicyChangeTest.aBallotThatAwaitedTheBoardOnlyAfterTheOutcomeIsHeld`, `thePolicyAtTheOpeningHoldsABallotThatTheNodeHasNotJudged`, `thePolicyAtTheOpeningHoldsABallotOfABlockThatArrivesLate`, `aStartWithAClockThatIsBehindKeepsTheOpeningsPolicy`, `aNewDiskHoldsWhatItsFirstPolicyLeavesToPeople`.

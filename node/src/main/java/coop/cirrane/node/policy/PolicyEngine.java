@@ -111,7 +111,9 @@ public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoClos
     rules = fileRules.bindTypes(boundTypes);
     locator = new ProposalLocator(origin.nodeId(), replica);
     var ownVotes = new OwnVotes(votes, locator);
-    history = new PolicyHistory(dataDirectory);
+    history =
+        new PolicyHistory(
+            dataDirectory, thread, () -> replica.finalizedState().get().timestampMs());
     storePolicy();
     var holds = new HeldBallots(dataDirectory, locator, history);
     deferred =
@@ -200,17 +202,12 @@ public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoClos
 
   private void storePolicy() {
     byte[] text = watcher.map(PolicyWatcher::getLoadedBytes).orElse(MANUAL_POLICY.getBytes(UTF_8));
-    history.addPolicy(
-        fileRules.findLoadError().isPresent() ? new byte[0] : text,
-        thread.getWallTimeMs(),
-        replica.finalizedState().get().timestampMs());
+    history.addPolicy(fileRules.findLoadError().isPresent() ? new byte[0] : text);
   }
 
   private void processTimers() {
+    history.correctLoadTime();
     reloadRules();
-    if (history.isReplacedSince(thread.getWallTimeMs())) {
-      storePolicy(); // The clock was ahead at the last reload.
-    }
     deferred.processTimers();
     scanner.scanVotes();
     status = deferred.getStatus();

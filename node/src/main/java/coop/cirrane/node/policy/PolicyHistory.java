@@ -20,8 +20,11 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,13 +43,30 @@ final class PolicyHistory {
 
   private static final int MAX_COMPILED_COUNT = 8;
 
+  /** By this much, a block's time can be ahead of a correct clock. */
+  private static final long MAX_CLOCK_OFFSET_MS = 2_000;
+
   private final Path directory;
   private final NavigableSet<Long> loadTimesMs = new TreeSet<>();
   private final Map<Long, RuleSet> rulesByLoadTime = new HashMap<>();
   private List<String> types = List.of();
-  private volatile long lastChangeMs = Long.MIN_VALUE;
+  private final PolicyThread thread;
+  private final LongSupplier ledgerTimeMs;
 
-  PolicyHistory(Path dataDirectory) throws IOException {
+  /** Null while there is one policy. */
+  private volatile @Nullable Change lastChange;
+
+  /**
+   * The load times of the last two policies.
+   *
+   * @param elapsedMs the monotonic time of the last load, if its stored time can still be corrected
+   */
+  private record Change(long previousMs, long storedMs, OptionalLong elapsedMs) {}
+
+  PolicyHistory(Path dataDirectory, PolicyThread thread, LongSupplier ledgerTimeMs)
+      throws IOException {
+    this.thread = thread;
+    this.ledgerTimeMs = ledgerTimeMs;
     directory = dataDirectory.resolve(DIRECTORY_NAME);
     DurableFiles.createDirectories(directory);
     MoreFiles.listFiles(directory).stream()
@@ -62,24 +82,76 @@ final class PolicyHistory {
   /**
    * Returns when {@code text} is durable as the policy in force. It is empty if that is invalid.
    */
-  void addPolicy(byte[] text, long wallTimeMs, long ledgerTimeMs) {
+  void addPolicy(byte[] text) {
+    long presentMs = getPresentMs();
     try {
-      // A load time after the present comes from a wrong clock.
-      if (loadTimesMs.isEmpty()
-          || loadTimesMs.last() > wallTimeMs
-          || !Arrays.equals(text, Files.readAllBytes(getPath(loadTimesMs.last())))) {
-        DurableFiles.replace(getPath(wallTimeMs), text);
-        loadTimesMs.add(wallTimeMs);
-        deletePolicies(loadTimesMs.tailSet(wallTimeMs, false));
-        rulesByLoadTime.clear();
+      boolean isChanged =
+          loadTimesMs.isEmpty()
+              || !Arrays.equals(text, Files.readAllBytes(getPath(loadTimesMs.last())));
+      if (isChanged) {
+        long loadTimeMs =
+            loadTimesMs.higher(presentMs) == null ? presentMs : loadTimesMs.last() + 1;
+        DurableFiles.replace(getPath(loadTimeMs), text);
+        loadTimesMs.add(loadTimeMs);
+        rulesByLoadTime.remove(loadTimeMs);
       }
-      long oldestOpeningMs = Math.min(wallTimeMs, ledgerTimeMs) - RETENTION_MS;
+      long oldestOpeningMs =
+          Math.min(thread.getWallTimeMs(), ledgerTimeMs.getAsLong()) - RETENTION_MS;
       deletePolicies(loadTimesMs.headSet(findLoadTimeMs(oldestOpeningMs), false));
-      lastChangeMs = loadTimesMs.size() > 1 ? loadTimesMs.last() : Long.MIN_VALUE;
+      // An earlier process's time is uncertain only if it is after the present.
+      publishChange(
+          isChanged || loadTimesMs.last() > presentMs
+              ? OptionalLong.of(thread.getElapsedMs())
+              : OptionalLong.empty());
     } catch (IOException e) {
-      throw new UncheckedIOException(
-          "cannot store the policy in " + directory + ": " + e.getMessage(), e);
+      throw createWriteError(e);
     }
+  }
+
+  /** Stores the time of the last change anew, if the clock has turned out to be wrong at it. */
+  void correctLoadTime() {
+    Change change = lastChange;
+    long loadTimeMs = estimateChangeMs(change);
+    if (change != null && loadTimeMs != change.storedMs) {
+      try {
+        DurableFiles.renameFile(getPath(change.storedMs), getPath(loadTimeMs));
+      } catch (IOException e) {
+        throw createWriteError(e);
+      }
+      loadTimesMs.remove(change.storedMs);
+      loadTimesMs.add(loadTimeMs);
+      publishChange(change.elapsedMs);
+    }
+  }
+
+  private UncheckedIOException createWriteError(IOException cause) {
+    return new UncheckedIOException(
+        "cannot store the policy in " + directory + ": " + cause.getMessage(), cause);
+  }
+
+  private void publishChange(OptionalLong elapsedMs) {
+    Long previousMs = loadTimesMs.lower(loadTimesMs.last());
+    lastChange = previousMs == null ? null : new Change(previousMs, loadTimesMs.last(), elapsedMs);
+  }
+
+  /** A later block shows that the clock is behind. */
+  private long getPresentMs() {
+    return Math.max(thread.getWallTimeMs(), ledgerTimeMs.getAsLong());
+  }
+
+  private long estimateChangeMs(@Nullable Change change) {
+    if (change == null || change.elapsedMs.isEmpty()) {
+      return change == null ? Long.MIN_VALUE : change.storedMs;
+    }
+    long ageMs = thread.getElapsedMs() - change.elapsedMs.getAsLong();
+    long earliestMs = ledgerTimeMs.getAsLong() - ageMs;
+    if (earliestMs > change.storedMs + MAX_CLOCK_OFFSET_MS) {
+      return earliestMs; // A start commits its fence before it judges a page, and so gets here.
+    }
+    long presentMs = getPresentMs();
+    return change.storedMs > presentMs + MAX_CLOCK_OFFSET_MS
+        ? Math.max(presentMs - ageMs, change.previousMs + 1)
+        : change.storedMs;
   }
 
   private void deletePolicies(Collection<Long> timesMs) throws IOException {
@@ -96,7 +168,7 @@ final class PolicyHistory {
 
   /** Returns whether the policy in force at {@code openedMs} has been replaced. Thread-safe. */
   boolean isReplacedSince(long openedMs) {
-    return openedMs < lastChangeMs;
+    return openedMs < estimateChangeMs(lastChange);
   }
 
   /** Returns the policy in force at {@code openedMs}, unless it still is. */
@@ -104,7 +176,7 @@ final class PolicyHistory {
     if (!isReplacedSince(openedMs)) {
       return Optional.empty();
     }
-    long loadTimeMs = findLoadTimeMs(openedMs);
+    long loadTimeMs = findLoadTimeMs(Math.min(openedMs, loadTimesMs.last() - 1));
     List<String> ledgerTypes = listTypes.get();
     if (!ledgerTypes.equals(types)
         || (rulesByLoadTime.size() == MAX_COMPILED_COUNT

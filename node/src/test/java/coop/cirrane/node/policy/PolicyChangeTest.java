@@ -261,6 +261,26 @@ class PolicyChangeTest {
     assertEquals(Choice.YES, fixture.getBallot(fixture.commitProposal()));
   }
 
+  /** The node's ledger ends before the opening when it starts, and its clock stays wrong. */
+  @ParameterizedTest
+  @ValueSource(longs = {-30_000, -86_400_000})
+  void aStartWithAClockThatIsBehindKeepsTheOpeningsPolicy(long offsetMs) throws IOException {
+    fixture.reload(RESERVE_ALL);
+    fixture.advanceTime(60_000);
+    Files.writeString(fixture.policyFile, APPROVE_ALL);
+    fixture.clockOffsetMs = offsetMs;
+    fixture.restartEngine();
+    SignedProposal proposal = fixture.createProposals(1).getFirst();
+    fixture.chain.openProposals(proposal);
+    fixture.chain.advanceTime(5_000); // Both blocks precede the start, and it now catches up.
+    fixture.commitEmptyBlock();
+    fixture.askAgain();
+    fixture.advanceTime(1_000);
+    assertEquals(Choice.BLANK, fixture.getBallot(proposal));
+    assertEquals("board", getAwaitingField("awaiting"));
+    assertEquals(Choice.YES, fixture.getBallot(fixture.commitProposal()));
+  }
+
   @Test
   void aNewDiskHoldsWhatItsFirstPolicyLeavesToPeople() throws IOException {
     SignedProposal proposal = fixture.createProposals(1).getFirst();
