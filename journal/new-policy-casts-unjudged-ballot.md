@@ -23,9 +23,11 @@ No policy is deleted for that reason now. The time of the last change moves up t
 A start commits its fence before it judges anything, so the ledger's time is current then. If the clock was ahead at a load, and the file changes again before a running node has seen the correction,
 an older policy keeps holding ballots until that time.
 
+The same test found that a hold on a decided proposal could not be released after 60 s, when its page had left the memory. A release now loads the page, as a vote does.
+
 **What stays open.** A node that loses its disk and starts with a changed policy. Its blank tally looks the same whether the proposal awaited people or the node was down, and
 holding all such proposals would end a wiped node's unaided return. `PolicyChangeTest.knownIssueANewDiskWithANewPolicyCastsABallotThatWasHeld` shows it.
 
 **Cost.** One synced file per change of the policy. A proposal from before the last change is evaluated twice; any other costs one lookup in a sorted set.
 
-**Tests.** `PolicyChangeTest.aBallotThatAwaitedTheBoardOnlyAfterTheOutcomeIsHeld`, `thePolicyAtTheOpeningHoldsABallotThatTheNodeHasNotJudged`, `thePolicyAtTheOpeningHoldsABallotOfABlockThatArrivesLate`, `aStartWithAClockThatIsBehindKeepsTheOpeningsPolicy`, `aNewDiskHoldsWhatItsFirstPolicyLeavesToPeople`.
+**Tests.** `PolicyChangeTest.aBallotThatAwaitedTheBoardOnlyAfterTheOutcomeIsHeld`, `thePolicyAtTheOpeningHoldsABallotThatTheNodeHasNotJudged`, `thePolicyAtTheOpeningHoldsABallotOfABlockThatArrivesLate`, `aStartWithAClockThatIsBehindKeepsTheOpeningsPolicy`, `aHoldIsReleasedAfterItsPageHasLeftTheMemory`, `aNewDiskHoldsWhatItsFirstPolicyLeavesToPeople`.

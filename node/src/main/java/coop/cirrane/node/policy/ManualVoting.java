@@ -21,6 +21,7 @@ import coop.cirrane.node.policy.rules.Action;
 import coop.cirrane.node.policy.rules.LedgerView;
 import coop.cirrane.node.policy.rules.PolicyInput;
 import coop.cirrane.node.policy.rules.PolicyJson;
+import coop.cirrane.node.policy.rules.RuleBudget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -52,7 +54,7 @@ public final class ManualVoting {
   private final PolicyThread thread;
   private final ProposalLocator locator;
   private final ReplicaAccess replica;
-  private final LedgerView ledger;
+  private final LedgerViews.FinalView ledger;
   private final DeferredBallots deferred;
   private final AwaitingIndex index;
   private final ChoiceSender sender;
@@ -102,7 +104,7 @@ public final class ManualVoting {
   ManualVoting(
       PolicyThread thread,
       ProposalLocator locator,
-      LedgerView ledger,
+      LedgerViews.FinalView ledger,
       DeferredBallots deferred,
       OwnVotes votes) {
     this.thread = thread;
@@ -186,21 +188,37 @@ public final class ManualVoting {
 
   /** Returns the IDs of those {@code targets} that were held, once their release is on disk. */
   CompletableFuture<List<Digest>> releaseHolds(List<Target> targets) {
-    return callPolicyThread(
-        () -> {
+    return callWithPages(
+        targets,
+        failedHeights -> {
+          if (!failedHeights.isEmpty()) {
+            throw new ApiException(
+                ErrorCode.UNAVAILABLE, "this node cannot tell at present whether it has voted");
+          }
           List<Digest> releasedIds = new ArrayList<>();
           for (Target target : targets) {
-            Location location = target.location().orElse(null);
-            AwaitingPage page = location == null ? null : index.findPage(location.number());
-            if (location != null
-                && page != null
-                && deferred.releaseHold(page, location.position())) {
+            if (target.location().isPresent() && releaseHold(target.location().get())) {
               releasedIds.add(target.proposalId());
             }
           }
           deferred.holds.writeHolds();
           return releasedIds;
         });
+  }
+
+  /** A position that the rules have not reached can be held by the policy at its opening. */
+  private boolean releaseHold(Location location) {
+    AwaitingPage page = index.findPage(location.number());
+    int position = location.position();
+    if (page == null) {
+      return false;
+    }
+    if (page.getState(position) == State.RULES) {
+      SignedProposal proposal = AwaitingPage.readProposal(page.batch, position);
+      LedgerView view = index.createView(ledger, page, position, proposal);
+      deferred.holds.holdByOpeningPolicy(page, position, proposal, view, new RuleBudget());
+    }
+    return deferred.releaseHold(page, position);
   }
 
   /** Releases the open ballots that are held for the operator, and returns their count. */
@@ -246,14 +264,18 @@ public final class ManualVoting {
   /** Completes once the accepted votes are on disk. Their ballots are signed only after that. */
   CompletableFuture<Map<Digest, Result>> castVotes(
       List<Target> targets, Choice choice, Authority authority, PresentTime present) {
+    return callWithPages(
+        targets,
+        failedHeights -> decideVotes(targets, new Call(choice, authority, present, failedHeights)));
+  }
+
+  /** Runs {@code task} on the policy thread, with the result of {@link #loadPages}. */
+  private <T> CompletableFuture<T> callWithPages(
+      List<Target> targets, Function<Set<Long>, T> task) {
     return callPolicyThread(() -> loadPages(targets))
         .thenCompose(loaded -> loaded)
         .orTimeout(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-        .thenCompose(
-            failedHeights ->
-                callPolicyThread(
-                    () ->
-                        decideVotes(targets, new Call(choice, authority, present, failedHeights))));
+        .thenCompose(failedHeights -> callPolicyThread(() -> task.apply(failedHeights)));
   }
 
   /**

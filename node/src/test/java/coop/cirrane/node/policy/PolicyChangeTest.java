@@ -281,6 +281,25 @@ class PolicyChangeTest {
     assertEquals(Choice.YES, fixture.getBallot(fixture.commitProposal()));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHoldIsReleasedAfterItsPageHasLeftTheMemory(boolean wasJudged) throws IOException {
+    SignedProposal proposal = fixture.createProposals(1).getFirst();
+    long number = fixture.passUnasked(proposal);
+    if (wasJudged) {
+      fixture.askAboutPage(number);
+    }
+    fixture.reload(APPROVE_ALL);
+    fixture.advanceTime(2 * AwaitingIndex.LATE_RETENTION_MS);
+    assertEquals(0, fixture.engine.countPages());
+    fixture.backgroundPauseMs = 3_000;
+    fixture.askAboutPage(fixture.passUnasked(fixture.createProposals(1).getFirst()));
+
+    assertTrue(fixture.releaseHold(proposal));
+    fixture.advanceTime(4_000);
+    assertEquals(Choice.YES, fixture.getBallot(proposal));
+  }
+
   @Test
   void aNewDiskHoldsWhatItsFirstPolicyLeavesToPeople() throws IOException {
     SignedProposal proposal = fixture.createProposals(1).getFirst();
