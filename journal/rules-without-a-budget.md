@@ -40,6 +40,19 @@ or the work inside one iteration. CEL also goes on after a failing element, and 
 | `all(row, !(-row in value))` | 2,570,907 | 18 |
 | `exists(row, row.matches(...))` | 20,907 | 34 |
 
+## What the first budget missed
+
+Two further model-run tests found these on real nodes.
+
+| Fault | Cause | Fix |
+| --- | --- | --- |
+| One proposal of 2,000 changes stalled the ledger for over 30 s under rules on `rationale` | Each read decoded all changes, and counted one step | `Proposal` knows where its rationale is, and a change decodes it once |
+| Any other uncounted cost could do the same | Steps are an estimate | A pass also ends after 200 ms, and `CostlyProposals` charges the greater of steps and time. Time only delays a verdict. |
+| Three `contains` rules on a rationale of 4,000 bytes exceeded 10 million steps | Every string counted a step per 2 characters, as a regular expression needs | A step per 64 characters, except for the operands of `matches` |
+
+A manual yes on 1,000 proposals of 2,048 changes took 2.9 s, all of it in decoding them. Skipping the check for rules versions alone left 3.2 s, since the check for the board read them too.
+Neither reads a held proposal now, unless it is a charter change or the policy has a board.
+
 ## Cost
 
 The example policy takes 0.68 us on type and key, and 3.2 us with both values. A costly proposal's ballot waits for its block to be final, and costly proposals get half of the policy thread.

@@ -49,6 +49,7 @@ public final class Proposal implements Encodable {
   private final int valueOffset;
   private final int valueByteCount;
   private final int changeCount;
+  private final int rationaleByteCount;
   private final long deadlineMs;
   private final long expectedVersion;
   private final long nonce;
@@ -109,6 +110,7 @@ public final class Proposal implements Encodable {
     nonce = reader.readLong();
     Extension extension = isExtended ? Extension.read(reader) : Extension.EMPTY;
     changeCount = 1 + extension.furtherChanges.size();
+    rationaleByteCount = Utf8.encodedLength(extension.rationale);
     encoding = reader.copySince(startOffset);
     checkByteCount("key", keyByteCount, Limits.MAX_KEY_BYTES);
     checkByteCount("value", valueByteCount, Limits.MAX_VALUE_BYTES);
@@ -331,9 +333,11 @@ public final class Proposal implements Encodable {
     return expectedVersion;
   }
 
-  /** Returns the proposer's explanation, or an empty string. */
+  /** Returns the proposer's explanation, or an empty string. It decodes no change. */
   public String rationale() {
-    return decodeExtension().rationale;
+    return rationaleByteCount == 0
+        ? ""
+        : decodeText(encoding.length - Long.BYTES - rationaleByteCount, rationaleByteCount);
   }
 
   /** Returns the time from which the values are in force, if it is not the time of passing. */

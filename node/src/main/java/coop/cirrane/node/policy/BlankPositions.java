@@ -11,6 +11,7 @@ import coop.cirrane.node.policy.rules.RuleBudget;
 import coop.cirrane.node.policy.rules.RuleSet;
 import coop.cirrane.node.policy.rules.Verdict;
 import java.util.BitSet;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,12 +36,12 @@ final class BlankPositions {
    * positions. Requires a page that is not final. Its block follows this process's fence, so it has
    * no stored manual vote.
    */
-  ChoiceVector applyRules(RuleSet currentRules, LedgerState state) {
+  ChoiceVector applyRules(RuleSet currentRules, LedgerState state, LongSupplier getElapsedMs) {
     rules = currentRules;
     verdicts = new Verdict[page.size()];
     var view = new LedgerViews.BlockView(state);
     var choices = new ChoiceVector.Builder(page.size());
-    var pageBudget = new PageBudget();
+    var pageBudget = new PageBudget(getElapsedMs);
     for (int position = positions.nextSetBit(0);
         position >= 0;
         position = positions.nextSetBit(position + 1)) {

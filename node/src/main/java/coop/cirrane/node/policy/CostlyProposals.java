@@ -84,13 +84,17 @@ final class CostlyProposals {
     AwaitingPage page = queue.positionsByPage.firstEntry().getKey();
     BitSet positions = queue.positionsByPage.firstEntry().getValue();
     long stepCount = 0;
+    long startMs = thread.getElapsedMs();
     while (!positions.isEmpty() && stepCount < TASK_STEP_COUNT) {
       int position = positions.nextSetBit(0);
       positions.clear(position);
       page.costlyPositions.clear(position);
       RuleBudget budget = new RuleBudget();
       evaluator.evaluatePosition(page, position, budget);
-      stepCount += PROPOSAL_STEP_COUNT + budget.getStepCount();
+      stepCount =
+          Math.max(
+              stepCount + PROPOSAL_STEP_COUNT + budget.getStepCount(),
+              (thread.getElapsedMs() - startMs) * STEPS_PER_MS);
     }
     queue.stepCount += stepCount;
     if (positions.isEmpty()) {

@@ -275,7 +275,7 @@ final class DeferredBallots {
   }
 
   private void evaluatePage(AwaitingPage page, Predicate<State> isSelected) {
-    var pageBudget = new PageBudget();
+    var pageBudget = new PageBudget(thread::getElapsedMs);
     boolean isReadable = true;
     for (int position = 0; position < page.size(); position++) {
       if (isSelected.test(page.getState(position))) {
@@ -364,6 +364,9 @@ final class DeferredBallots {
    * evaluated here, since a backlog or a reload may not have reached it.
    */
   boolean isReserved(AwaitingPage page, int position) {
+    if (page.heldPositions.get(position) && !holds.hasBoard()) {
+      return page.boardPositions.get(position);
+    }
     SignedProposal proposal = AwaitingPage.readProposal(page.batch, position);
     LedgerView view = index.createView(ledger, page, position, proposal);
     holds.holdByOpeningPolicy(page, position, proposal, view, new RuleBudget());

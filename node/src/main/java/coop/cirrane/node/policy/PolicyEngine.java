@@ -141,7 +141,7 @@ public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoClos
     ChoiceVector choices =
         history.isReplacedSince(blanks.page.openedMs)
             ? ChoiceVector.createBlank(blanks.page.size())
-            : blanks.applyRules(currentRules, state);
+            : blanks.applyRules(currentRules, state, thread::getElapsedMs);
     if (!blanks.positions.isEmpty()) {
       speculativeBlanks.put(page.batch().openingHash(), blanks);
     }

@@ -3,19 +3,27 @@ package coop.cirrane.node.policy;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.sun.management.ThreadMXBean;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.engine.BlockOutcome;
+import coop.cirrane.ledger.page.PageView;
+import coop.cirrane.node.policy.rules.RuleBudget;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A member whose values make the rules costly delays no other member and no thread. */
 class CostlyRulesTest {
@@ -70,6 +78,86 @@ class CostlyRulesTest {
     assertTrue(countBallots(costly) < 40);
     fixture.advanceTime(1_000);
     assertEquals(40, countBallots(costly));
+  }
+
+  private SignedProposal createTable(String rationale) {
+    return fixture.network.createProposal(
+        IntStream.range(0, 2_000)
+            .mapToObj(index -> new KeyChange(PolicyFixture.TYPE, "k" + index, "1"))
+            .toList(),
+        rationale,
+        OptionalLong.empty(),
+        fixture.chain.getTimeMs() + 60_000);
+  }
+
+  /** Decoding the changes for each read would allocate over 20 MiB. */
+  @Test
+  void theRationaleOfALargeProposalIsCheapToRead() throws IOException {
+    String rule = "{when: 'rationale.contains(\"urgent\")', vote: no},";
+    fixture.reload("version: 2\nrules: [%s]\ndefault: yes".formatted(rule.repeat(10)));
+    SignedProposal table = createTable("é".repeat(2_000));
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long startByteCount = threads.getCurrentThreadAllocatedBytes();
+    for (int count = 0; count < 100; count++) {
+      assertEquals(2_000, table.proposal().rationale().length());
+    }
+    assertTrue(threads.getCurrentThreadAllocatedBytes() - startByteCount < 2 << 20);
+
+    fixture.commitPage(List.of(table));
+    fixture.advanceTime(1_000);
+    assertEquals(Choice.YES, fixture.getBallot(table));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rationale", "value.text"})
+  void aRegularExpressionIsChargedByItsText(String operand) throws IOException {
+    fixture.reload("version: 2\nrules: [{when: '%s.matches(\"y\")', vote: no}]".formatted(operand));
+    String text = "x".repeat(4_000);
+    SignedProposal proposal =
+        fixture.network.createProposal(
+            List.of(new KeyChange(PolicyFixture.TYPE, "k", "{\"text\":\"" + text + "\"}")),
+            text,
+            OptionalLong.empty(),
+            fixture.chain.getTimeMs() + 60_000);
+    var budget = new RuleBudget();
+    var view = new LedgerViews.BlockView(fixture.chain.getState());
+    var _ = fixture.engine.getRules().evaluate(proposal.proposal(), proposal.id(), view, budget);
+
+    long parsingStepCount = operand.equals("rationale") ? 0 : 2_000;
+    assertTrue(
+        budget.getStepCount() > parsingStepCount + 2_000, "stepCount=" + budget.getStepCount());
+  }
+
+  @Test
+  void aPassEndsAtItsDurationWhateverItsSteps() {
+    List<SignedProposal> proposals = createProposals(0, 20, 1);
+    BlockOutcome block = fixture.receiveBlock(proposals);
+    PageView page = block.state().findPage(0).orElseThrow();
+    var blanks = new BlankPositions(page, page.listOpenPositions(), block.state());
+    AtomicLong clockMs = new AtomicLong();
+
+    int ballotCount =
+        blanks
+            .applyRules(fixture.engine.getRules(), block.state(), () -> clockMs.addAndGet(30))
+            .countBallots();
+    assertTrue(ballotCount > 0 && ballotCount < 7, "ballotCount=" + ballotCount);
+    assertEquals(20 - ballotCount, blanks.positions.cardinality());
+  }
+
+  @Test
+  void aManualVoteOnAHeldProposalReadsNoBlockWithoutABoard() throws IOException {
+    fixture.reload("version: 2");
+    long height = fixture.chain.getState().height() + 1;
+    SignedProposal proposal = fixture.commitProposal();
+    fixture.advanceTime(1_000);
+    fixture.commitUntilPagesAreCold();
+    fixture.restart();
+    fixture.advanceTime(1_000);
+    fixture.chain.advanceTime(60_000);
+    fixture.commitEmptyBlock();
+    fixture.missingHeights.add(height);
+
+    assertEquals(ManualVoting.Result.ACCEPTED, fixture.castVote(proposal, Choice.YES));
   }
 
   @Test

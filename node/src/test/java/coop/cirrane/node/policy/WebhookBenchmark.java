@@ -56,7 +56,7 @@ class WebhookBenchmark {
         "read and evaluate",
         () ->
             new BlankPositions(page, page.listOpenPositions(), state)
-                .applyRules(rules, state)
+                .applyRules(rules, state, () -> 0)
                 .size());
     var awaiting = new AwaitingPage(page, state);
     awaiting.unconditionalPositions.set(0, PAGE_SIZE);

@@ -8,11 +8,15 @@ import dev.cel.bundle.CelFactory;
 import dev.cel.common.CelAbstractSyntaxTree;
 import dev.cel.common.CelOptions;
 import dev.cel.common.CelValidationException;
+import dev.cel.common.ast.CelExpr;
+import dev.cel.common.navigation.CelNavigableExpr;
 import dev.cel.common.types.SimpleType;
 import dev.cel.parser.CelStandardMacro;
 import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelRuntime;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** A compiled CEL expression. CEL is loaded only if a policy has one. Thread-safe. */
 final class Condition {
@@ -26,6 +30,9 @@ final class Condition {
   private final List<TypeReference> typeReferences;
   private final List<Double> doubleLiterals;
 
+  /** The IDs of the subexpressions that {@code matches} takes as its text or its pattern. */
+  private final Set<Long> regexOperandIds;
+
   /** Throws {@link IllegalArgumentException} for a syntax or type error. */
   Condition(String expression) {
     try {
@@ -33,6 +40,13 @@ final class Condition {
       program = CEL.createProgram(tree);
       typeReferences = TypeReference.listReferences(tree.getExpr());
       doubleLiterals = DoubleArithmetic.listLiterals(tree.getExpr());
+      regexOperandIds =
+          CelNavigableExpr.fromExpr(tree.getExpr())
+              .allNodes()
+              .filter(node -> node.expr().callOrDefault().function().equals("matches"))
+              .flatMap(CelNavigableExpr::children)
+              .map(CelNavigableExpr::id)
+              .collect(Collectors.toUnmodifiableSet());
     } catch (CelValidationException | CelEvaluationException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
@@ -69,7 +83,9 @@ final class Condition {
       doubleLiterals.forEach(literal -> variables.getNumbers().addExactNumber(literal));
       result =
           ScopedValue.where(DoubleArithmetic.VARIABLES, variables)
-              .call(() -> program.trace(variables, (_, value) -> onResult(variables, value)));
+              .call(
+                  () ->
+                      program.trace(variables, (expr, value) -> onResult(variables, expr, value)));
     } catch (CelEvaluationException e) {
       budget.chargeFailure();
       // CEL's message of a failed function has only its name and arguments.
@@ -84,8 +100,10 @@ final class Condition {
     throw new IllegalArgumentException("the condition's result is not a bool");
   }
 
-  private static void onResult(RuleVariables variables, Object value) {
-    variables.getBudget().chargeResult(value);
+  private void onResult(RuleVariables variables, CelExpr expr, Object value) {
+    variables
+        .getBudget()
+        .chargeResult(value, value instanceof String && regexOperandIds.contains(expr.id()));
     if (!(value instanceof Double)
         && value instanceof Number integer
         && ExactNumbers.isLarge(integer.doubleValue())) {

@@ -1,6 +1,7 @@
 package coop.cirrane.node.policy.rules;
 
 import dev.cel.common.values.ErrorValue;
+import java.util.function.BooleanSupplier;
 
 /**
  * Bounds the work of the rules on one proposal, over all its changes and roundings. It counts
@@ -17,8 +18,13 @@ public final class RuleBudget {
   /** A key's row can be on disk. */
   static final int READ_STEP_COUNT = 100;
 
+  private static final int CHARGES_PER_CLOCK_READ = 16;
+
   private final long maxStepCount;
+  private final BooleanSupplier isOverdue;
   private long stepCount;
+  private int chargeCount;
+  private boolean hasTimedOut;
 
   /** Has no stack trace, since each further change of the proposal throws one. */
   private static final class ExceededException extends RuntimeException {
@@ -35,22 +41,29 @@ public final class RuleBudget {
 
   /** A verdict that exceeds a {@code maxStepCount} below the maximum must be discarded. */
   public RuleBudget(long maxStepCount) {
+    this(maxStepCount, () -> false);
+  }
+
+  /** A partial budget that is also exceeded once {@code isOverdue} holds, whatever its steps. */
+  public RuleBudget(long maxStepCount, BooleanSupplier isOverdue) {
+    this.isOverdue = isOverdue;
     this.maxStepCount = Math.min(maxStepCount, MAX_STEP_COUNT);
   }
 
   /** Throws if the budget is exceeded, and again at each later call. */
   void chargeSteps(long count) {
     stepCount += count;
+    hasTimedOut |= chargeCount++ % CHARGES_PER_CLOCK_READ == 0 && isOverdue.getAsBoolean();
     if (isExceeded()) {
       throw new ExceededException(maxStepCount);
     }
   }
 
   /** Charges a subexpression by its result, which the enclosing one may scan or match. */
-  void chargeResult(Object result) {
+  void chargeResult(Object result, boolean isRegexOperand) {
     chargeSteps(
         result instanceof String text
-            ? 1 + text.length() / 2
+            ? 1 + text.length() / (isRegexOperand ? 2 : 64)
             : result instanceof ErrorValue ? ERROR_STEP_COUNT : 1);
   }
 
@@ -60,7 +73,7 @@ public final class RuleBudget {
   }
 
   public boolean isExceeded() {
-    return stepCount > maxStepCount;
+    return stepCount > maxStepCount || hasTimedOut;
   }
 
   public boolean isPartial() {

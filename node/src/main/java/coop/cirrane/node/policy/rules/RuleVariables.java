@@ -62,14 +62,13 @@ final class RuleVariables implements CelVariableResolver {
           case "proposal_type" -> input.getType();
           case "proposer" -> proposal.memberId();
           case "key" -> input.getKey();
-          case "value", "current_value", "offenders" -> getComputed(name);
+          case "value", "current_value", "offenders", "rationale" -> getComputed(name);
           case "expected_version" ->
               input.getExpectedVersion() == Proposal.ANY_VERSION
                   ? NullValue.NULL_VALUE
                   : input.getExpectedVersion();
           case "deadline_ms" -> proposal.deadlineMs();
           case "effective_ms" -> convertTime(proposal.effectiveMs());
-          case "rationale" -> proposal.rationale();
           case "change_count" -> (long) proposal.changeCount();
           case "id_hash" -> PolicyInput.computeIdHash(input.getProposalId().word0());
           case "now_ms" -> input.getLedger().getTimeMs();
@@ -91,6 +90,7 @@ final class RuleVariables implements CelVariableResolver {
         _ ->
             switch (name) {
               case "value" -> parseJson(name, input.getValue());
+              case "rationale" -> input.getProposal().rationale();
               case "current_value" -> {
                 hasReadValue = true;
                 yield parseJson(name, readCurrent().map(KeyValue::value).orElse("null"));
