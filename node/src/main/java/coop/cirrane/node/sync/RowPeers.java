@@ -1,5 +1,6 @@
 package coop.cirrane.node.sync;
 
+import com.google.common.collect.Comparators;
 import coop.cirrane.ledger.checkpoint.CheckpointException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +24,8 @@ final class RowPeers {
   /** Half of a request's timeout. Slower responses may share a link that is full. */
   private static final Duration MAX_PROMPT_DELAY = Duration.ofSeconds(2);
 
+  private static final Duration MIN_OVERDUE_DELAY = Duration.ofMillis(500);
+
   final String offeringPeerId;
 
   /** The first {@link #activeHelperCount} are in use. */
@@ -30,6 +33,9 @@ final class RowPeers {
 
   private final Set<String> offerPeerIds;
   private int activeHelperCount = 2;
+
+  /** The recent delay of a large response, which on a slow link is mostly its transfer. */
+  private Duration usualDelay = Duration.ZERO;
 
   /**
    * @param offerPeerIds the peers that were asked for offers. One that fails is removed
@@ -56,11 +62,21 @@ final class RowPeers {
 
   /** Adapts the number of requests in flight to this node's link, like a congestion window. */
   void onResponse(Duration delay, long byteCount) {
+    boolean isLarge = byteCount >= SyncMessage.RESPONSE_BYTES / 4;
+    if (isLarge) {
+      usualDelay =
+          usualDelay.isZero() ? delay : usualDelay.multipliedBy(3).plus(delay).dividedBy(4);
+    }
     if (delay.compareTo(MAX_PROMPT_DELAY) > 0) {
       activeHelperCount /= 2;
-    } else if (byteCount >= SyncMessage.RESPONSE_BYTES / 4) {
+    } else if (isLarge) {
       activeHelperCount = Math.min(MAX_HELPER_COUNT, activeHelperCount + 1);
     }
+  }
+
+  /** Returns the age from which a request may go to an idle peer too. */
+  Duration getOverdueDelay() {
+    return Comparators.max(MIN_OVERDUE_DELAY, usualDelay.multipliedBy(3));
   }
 
   /** Lets an unused peer replace a helper that had none of the rows that it was asked for. */

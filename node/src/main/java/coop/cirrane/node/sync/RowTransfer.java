@@ -41,7 +41,7 @@ final class RowTransfer {
   /** The rows of a request until the size of a row is known. */
   private static final int FIRST_ROW_COUNT = 16;
 
-  private static final Duration OVERDUE_DELAY = Duration.ofMillis(500);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(125);
 
   private static final class Row {
     final RowRequest request;
@@ -111,7 +111,7 @@ final class RowTransfer {
 
   private @Nullable Response pollResponse() {
     List<Response> polled = new ArrayList<>();
-    Queues.drainUninterruptibly(responses, polled, 1, OVERDUE_DELAY.dividedBy(4));
+    Queues.drainUninterruptibly(responses, polled, 1, POLL_INTERVAL);
     return polled.isEmpty() ? null : polled.getFirst();
   }
 
@@ -145,7 +145,7 @@ final class RowTransfer {
     Predicate<Row> mayHold =
         row ->
             isOffering || (row.missCount < MAX_MISS_COUNT && !row.lastMissingPeerId.equals(peerId));
-    long overdueNs = System.nanoTime() - OVERDUE_DELAY.toNanos();
+    long overdueNs = System.nanoTime() - peers.getOverdueDelay().toNanos();
     List<Row> share =
         isOffering
             ? listRows(row -> row.callCount == 0 && row.missCount >= MAX_MISS_COUNT)

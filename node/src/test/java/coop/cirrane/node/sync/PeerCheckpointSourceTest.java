@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -63,6 +64,20 @@ class PeerCheckpointSourceTest {
         .fetchRows(rows, isOrdered, (row, _) -> acceptedRows.add(row));
 
     assertEquals(rows, acceptedRows);
+  }
+
+  @Test
+  void aRequestIsNotOverdueWhileItsResponseCrossesASlowLink() {
+    var peers = new RowPeers("a", new HashSet<>(Set.of("a", "b")), List.of());
+    Duration transferTime = Duration.ofMillis(700);
+    peers.onResponse(transferTime, SyncMessage.RESPONSE_BYTES);
+    peers.onResponse(Duration.ofMillis(5), 100);
+    assertTrue(peers.getOverdueDelay().compareTo(transferTime.multipliedBy(2)) > 0);
+
+    for (int count = 0; count < 20; count++) {
+      peers.onResponse(Duration.ofMillis(50), SyncMessage.RESPONSE_BYTES);
+    }
+    assertEquals(Duration.ofMillis(500), peers.getOverdueDelay());
   }
 
   private enum PeerKind {
