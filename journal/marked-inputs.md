@@ -34,7 +34,7 @@ Four of the five changes in the first row skip leaders whose heartbeats the outa
 | Rule | Why an honest leader meets it at any load | What it leaves a faulty one |
 | --- | --- | --- |
 | After 0.6 s a node *marks* its oldest proposal and its oldest record. A leader gives marks every second turn. | There are two per node | Nothing: a marked input has the old bounds |
-| The age of any other input counts as before, unless a backlog drains at half of the usual byte rate or more, **and** the input's owner gets its share | Half of a block's turns go to members equally, and prompt records go by weight | Under a feigned backlog it can hold a member to half of what equal turns give it |
+| The age of any other input counts as before, unless a backlog drains at half of the usual byte rate or more, **and** the node gets its share, in order | Half of a block's turns go to members equally, and prompt records go by weight | Under a feigned backlog it can hold a node to its part of half of what equal turns give the member |
 | Only proposals that are in flight count | | Nothing, since older ones are in flight |
 | Escalations block no renewal, and queued work renews a term | | Nothing: the holder of an omitted input objects |
 
@@ -66,6 +66,10 @@ Before, a leader that feigned a backlog could already hold a member's node to ab
 
 ## What failed
 
+- **A share per member.** A model-run test on real processes broke the first version. A faulty leader served a member's large values through one node, and took only the marks of another: 23 of 60 proposals missed a deadline of 30 s, where release 0.4.0
+  ended the term after 1.6 s. We had also dropped the limit of 5 s for a flooding member, and one of our tests required the hole. The share is now that of the node's own proposals, times the member's nodes. A leader could still fill that share with later
+  proposals, so a proposal is not excused once twice as many as were in flight have opened. `aLeaderThatThrottlesOneNodeOfAServedMemberLosesItsTerm` and `aLeaderThatTakesLaterProposalsOfANodeFirstLosesItsTerm` failed before.
+  A member that floods through many more nodes than it owns can again end a term after 5 s.
 - **Counting only proposals in flight for escalations too.** Hundreds of late proposals then hid a timely one from an idle cluster, which an existing test showed.
 - **Forgiving the leader the time in which a node was cut off.** The test passed without that change, probably because a node that skips windows starts the term's clock again. We kept only the test.
 - **Two planted faults were caught by luck**, at seeds 125 and 497 of 500, and the change moved the first out of reach. Both now have a scripted scenario, which also runs without the planted fault.

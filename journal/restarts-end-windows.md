@@ -20,4 +20,7 @@ Commits renew the term for 3.5 s after the request, or 10.5 s in a backlog, and 
 **Cost.** Under load a node rejoins after the rest of a window, on average 1 to 2 s at 600 nodes, in place of at most 1.2 s. A faulty leader can delay a rejoin by 5.4 s, or 12.4 s in a backlog, in place of 1.9 s.
 A node that waits over 3 s signs a second fence. These figures are arithmetic; the fix has not run on 600 nodes.
 
+A second fault during that wait is likelier too. A model-run test paused one of four equal nodes 0.6 s after a restarted one had opened its API. Decisions stalled for 4.2 to 5.4 s, until the restarted node resumed from its journal,
+in six of six trials, against one of six with release 0.4.0.
+
 **Test.** `BacklogTermTest.restartsThroughoutSeveralWindowsEndNoTerm` restarts eight nodes under windows of 3.2 s. Without the fix, the first restart ended the term after 740 ms.

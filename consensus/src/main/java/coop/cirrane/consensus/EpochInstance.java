@@ -156,7 +156,7 @@ final class EpochInstance {
     escalator = new Escalator(context, certificates, pacemaker, voter, pipeline, escalatedInput);
     objector =
         new Objector(
-            context, certificates, tree, pacemaker, availability, pipeline, escalatedInput);
+            context, certificates, tree, pacemaker, availability, pipeline, outbox, escalatedInput);
     heartbeats = new Heartbeats(context, certificates, pacemaker, availability, voter, proposer);
     monitor =
         new ProgressMonitor(

@@ -24,14 +24,17 @@ import coop.cirrane.simulation.cluster.SimulatedNode;
 import coop.cirrane.simulation.cluster.VotePattern;
 import coop.cirrane.simulation.scenario.Configs;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which waits end a term while blocks are large and late, and which do not. */
@@ -138,7 +141,53 @@ class BacklogTermTest extends ClusterTest {
     assertTrue(delayMs < 6_000, "the proposal took " + delayMs + " ms");
   }
 
-  /** The waiting member has its share, and each of its marks is taken. */
+  /** Each mark is taken, and the member is served through another node. */
+  @ParameterizedTest(name = "hasBacklog={0}")
+  @CsvSource({"false, 2200", "true, 6000"})
+  void aLeaderThatThrottlesOneNodeOfAServedMemberLosesItsTerm(boolean hasBacklog, int maxTermMs) {
+    startBacklog();
+    node.setClockOffsetMs(hasBacklog ? 500 : 0);
+    Runnable submitLoad = () -> submit(loadedNode, 0, LARGE_VALUE_LENGTH);
+    runFor(6_000, submitLoad);
+    dropUnmarked(Message.InputSubmission.class);
+    IntStream.range(0, 60).forEach(_ -> submit(node, 0, 1));
+
+    int termMs = runUntil(this::hasTermEnded, 10_000, submitLoad);
+    assertTrue(termMs < maxTermMs, "the term lasted " + termMs + " ms");
+  }
+
+  /** The node has its share through its later proposals, and each mark is taken. */
+  @Test
+  void aLeaderThatTakesLaterProposalsOfANodeFirstLosesItsTerm() {
+    startBacklog();
+    List<SignedProposal> omitted =
+        IntStream.range(0, 30).mapToObj(_ -> submit(node, 1, 1)).toList();
+    Set<SignedProposal> markedProposals = new HashSet<>();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, receiver, message) -> {
+              if (!receiver.equals(leader) || Messages.listProposals(message).isEmpty()) {
+                return true;
+              }
+              // A mark arrives with its first repetition.
+              return message instanceof Message.InputEscalation
+                  ? !markedProposals.add(Messages.listProposals(message).getFirst())
+                  : Collections.disjoint(Messages.listProposals(message), omitted);
+            });
+
+    int termMs =
+        runUntil(
+            this::hasTermEnded,
+            10_000,
+            () -> {
+              submit(loadedNode, 0, LARGE_VALUE_LENGTH);
+              submit(node, 1, LARGE_VALUE_LENGTH);
+            });
+    assertTrue(termMs < 6_000, "the term lasted " + termMs + " ms");
+  }
+
+  /** The leader takes the node's proposals in order, and their size gives the node its share. */
   @ParameterizedTest(name = "isRateUsual={0}")
   @ValueSource(booleans = {false, true})
   void oldProposalsEndATermOnlyFarBelowTheUsualRate(boolean isRateUsual) {
@@ -149,7 +198,16 @@ class BacklogTermTest extends ClusterTest {
       runFor(30_000, submitUsualLoad);
     }
     dropUnmarked(Message.InputSubmission.class);
-    IntStream.range(0, 100).forEach(_ -> submit(node, 0, 1));
+    List<KeyChange> changes =
+        Stream.of("a", "b")
+            .map(
+                key ->
+                    new KeyChange(ProposalType.DISPATCH_RULE, key, "1".repeat(LARGE_VALUE_LENGTH)))
+            .toList();
+    for (int count = 0; count < 100; count++) {
+      SignedProposal proposal = client.createProposal(1, changes, "", LIFETIME);
+      node.execute(replica -> replica.submitProposal(proposal));
+    }
     int[] stepCount = {0};
     int termMs =
         runUntil(

@@ -59,6 +59,10 @@ class BallotRouteTest extends ClusterTest {
               if (Messages.listRecords(message).isEmpty()) {
                 return true;
               }
+              // Without both relays, only the direct resend may deliver the record.
+              if (message instanceof Message.InputEscalation && silentRelays.equals(relays)) {
+                return false;
+              }
               boolean isForRelay = message instanceof Message.Records sent && sent.isForRelay();
               wasResent[0] |=
                   !isForRelay

@@ -57,6 +57,11 @@ final class MemberQueue {
     /** Since when every selection has held it, so that each leader was sent it. */
     long inFlightMs;
 
+    /**
+     * The queue's count of opened proposals by which a leader that keeps the order has opened it.
+     */
+    long dueOpenedCount;
+
     private Pending(SignedProposal proposal, MemberQueue queue, long acceptedMs, long lifetimeMs) {
       this.lifetimeMs = lifetimeMs;
       this.proposal = proposal;
@@ -92,6 +97,7 @@ final class MemberQueue {
   private long progressMs;
 
   private long openedSentMs = Long.MIN_VALUE;
+  private long totalOpenedCount;
 
   /** The proposals that stalls have added to the limit. */
   private double stallAllowance;
@@ -217,6 +223,17 @@ final class MemberQueue {
       intervalOpenedCount = 0;
     }
     intervalOpenedCount++;
+    totalOpenedCount++;
+  }
+
+  /** The margin covers later proposals that open through another node. */
+  void onEnteredFlight(Pending pending, int inFlightCount, long nowMs) {
+    pending.inFlightMs = nowMs;
+    pending.dueOpenedCount = totalOpenedCount + 2L * inFlightCount + MIN_IN_FLIGHT_COUNT;
+  }
+
+  boolean isOvertaken(Pending pending) {
+    return totalOpenedCount > pending.dueOpenedCount;
   }
 
   /**

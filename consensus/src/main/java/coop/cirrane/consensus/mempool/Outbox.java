@@ -76,6 +76,16 @@ public final class Outbox {
     return proposals.size();
   }
 
+  /** Returns this node's proposals that the last committed block opened. */
+  public List<SignedProposal> listLastOpenedProposals() {
+    return proposals.listLastOpened();
+  }
+
+  /** Returns whether far more of its member's proposals have opened than were sent before it. */
+  public boolean isOvertaken(SignedProposal signed) {
+    return proposals.isOvertaken(signed.id());
+  }
+
   public Optional<Rejection> addProposal(SignedProposal signed, boolean isLowRate) {
     return proposals.add(signed, isLowRate);
   }

@@ -40,6 +40,7 @@ final class ProposalOutbox {
   private final Map<Digest, Pending> byId = new HashMap<>();
   private final Map<QueueKey, MemberQueue> queuesByMember = new LinkedHashMap<>();
   private long byteCount;
+  private List<SignedProposal> lastOpened = List.of();
   private long selectionNumber;
   private boolean isSendScheduled;
   private long lastSendMs = ReplicaContext.NEVER_MS;
@@ -112,13 +113,24 @@ final class ProposalOutbox {
         signed, Math.min(replica.getBlockTimeMs(state), signed.proposal().deadlineMs()));
   }
 
+  List<SignedProposal> listLastOpened() {
+    return lastOpened;
+  }
+
+  boolean isOvertaken(Digest proposalId) {
+    Pending pending = byId.get(proposalId);
+    return pending != null && pending.queue.isOvertaken(pending);
+  }
+
   void onCommitted(Block block) {
+    lastOpened = new ArrayList<>();
     if (byId.isEmpty()) {
       return;
     }
     for (SignedProposal signed : block.listProposals()) {
       Pending pending = byId.get(signed.id());
       if (pending != null) {
+        lastOpened.add(pending.proposal);
         pending.queue.countOpened(replica.getNowMs());
         pending.queue.noteOpenedSentMs(pending.inFlightMs);
         remove(pending);
@@ -207,10 +219,11 @@ final class ProposalOutbox {
     Map<Long, List<SignedProposal>> dueBySentWindow = new TreeMap<>();
     int nodeCount = replica.getFinalizedState().epoch().snapshot().nodeCount();
     selectionNumber++;
-    for (Pending pending :
-        InFlightProposals.selectProposals(queuesByMember.values(), nodeCount, nowMs)) {
+    List<Pending> inFlight =
+        InFlightProposals.selectProposals(queuesByMember.values(), nodeCount, nowMs);
+    for (Pending pending : inFlight) {
       if (pending.selectionNumber < selectionNumber - 1) {
-        pending.inFlightMs = nowMs;
+        pending.queue.onEnteredFlight(pending, inFlight.size(), nowMs);
       }
       pending.selectionNumber = selectionNumber;
       if (targets.hasLeaderAfter(pending.sentWindow)

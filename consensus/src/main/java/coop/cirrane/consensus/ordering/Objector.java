@@ -3,6 +3,7 @@ package coop.cirrane.consensus.ordering;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
+import coop.cirrane.consensus.mempool.Outbox;
 import coop.cirrane.consensus.pacing.Availability;
 import coop.cirrane.consensus.pacing.BlockShares;
 import coop.cirrane.consensus.pacing.Pacemaker;
@@ -11,6 +12,7 @@ import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.consensus.safety.BlockTree;
 import coop.cirrane.consensus.safety.CertificateStore;
 import coop.cirrane.core.block.Block;
+import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.vote.Views;
 import java.util.BitSet;
 import java.util.List;
@@ -41,6 +43,7 @@ public final class Objector {
   private final Pacemaker pacemaker;
   private final Availability availability;
   private final InputPipeline pipeline;
+  private final Outbox outbox;
   private final EscalatedInput escalatedInput;
 
   /** Decisions wait for these nodes, and fewer of them cause fewer false objections. */
@@ -75,6 +78,7 @@ public final class Objector {
       Pacemaker pacemaker,
       Availability availability,
       InputPipeline pipeline,
+      Outbox outbox,
       EscalatedInput escalatedInput) {
     this.context = context;
     this.certificates = certificates;
@@ -82,6 +86,7 @@ public final class Objector {
     this.pacemaker = pacemaker;
     this.availability = availability;
     this.pipeline = pipeline;
+    this.outbox = outbox;
     this.escalatedInput = escalatedInput;
     shares = new BlockShares(context);
     marks = new InputMarks(context, this::needsBlock);
@@ -119,7 +124,7 @@ public final class Objector {
   }
 
   public void onCommitted(Block block) {
-    shares.onCommitted(block);
+    shares.onCommitted(block, outbox.listLastOpenedProposals());
     committedMs = context.getNowMs();
   }
 
@@ -243,15 +248,7 @@ public final class Objector {
         availability.renewBacklog();
       }
       Optional<Omission> slow = streamOmittedInputs(endMs, delayMs, delayMs).findFirst();
-      if (addSlowTime(slow.isPresent())) {
-        return slow;
-      }
-      long limitMs = Tuning.BACKLOG_OBJECTION_DELAY_MS;
-      return slow.isPresent()
-              && pacemaker.getTermWorkMs() >= limitMs
-              && endMs - limitMs >= resumedMs
-          ? streamOmittedInputs(endMs, limitMs, limitMs / 2).findFirst()
-          : Optional.empty();
+      return addSlowTime(slow.isPresent()) ? slow : findLongOmission(endMs);
     }
     // Refusals keep the wait near a second, and would hide a leader that throttles a member.
     boolean isRefusing = nowMs - refusedMs < delayMs;
@@ -264,7 +261,16 @@ public final class Objector {
             : Optional.empty();
     return addSlowTime(slow.isPresent()) || slow.filter(isThrottled).isPresent()
         ? slow
-        : streamOmittedInputs(endMs, delayMs, delayMs).findFirst();
+        : streamOmittedInputs(endMs, delayMs, delayMs)
+            .findFirst()
+            .or(() -> findLongOmission(endMs));
+  }
+
+  private Optional<Omission> findLongOmission(long endMs) {
+    long waitMs = Tuning.BACKLOG_OBJECTION_DELAY_MS;
+    return pacemaker.getTermWorkMs() >= waitMs && endMs - waitMs >= resumedMs
+        ? streamOmittedInputs(endMs, waitMs, waitMs / 2).findFirst()
+        : Optional.empty();
   }
 
   /**
@@ -275,20 +281,27 @@ public final class Objector {
     return pipeline
         .streamOverdueInputs(endMs - waitMs)
         .filter(
-            input -> marks.isMarkedBefore(input, endMs - markWaitMs) || !isExplainedByLoad(input))
+            input ->
+                marks.isMarkedBefore(input, endMs - markWaitMs)
+                    || !isExplainedByLoad(input, waitMs))
         .filter(this::needsBlock)
         .map(input -> new Omission(input, waitMs));
   }
 
   /**
-   * Returns whether an honest leader can keep {@code input} waiting for any time. That needs a
-   * backlog, which drains at the usual rate and gives the input's owner its share.
+   * Returns whether an honest leader can keep {@code input} waiting for {@code waitMs}. A long wait
+   * needs a backlog or a flood, in which this node gets its share, in order.
    */
-  private boolean isExplainedByLoad(Inputs input) {
+  private boolean isExplainedByLoad(Inputs input, long waitMs) {
     boolean isDraining = availability.hasBacklog() && availability.hasUsualRate();
     if (!input.proposals().isEmpty()) {
-      String memberId = input.proposals().getFirst().proposal().memberId();
-      return shares.isFlooding(memberId) || (isDraining && shares.hasMemberShare(memberId));
+      SignedProposal signed = input.proposals().getFirst();
+      String memberId = signed.proposal().memberId();
+      boolean hasShare =
+          shares.hasFloodShare(memberId) || (isDraining && shares.hasMemberShare(memberId));
+      return waitMs >= Tuning.BACKLOG_OBJECTION_DELAY_MS
+          ? hasShare && !outbox.isOvertaken(signed)
+          : hasShare || shares.isFlooding(memberId);
     }
     return isDraining
         && shares.areRecordsSaturated()

@@ -1,5 +1,7 @@
 package coop.cirrane.consensus.pacing;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.mempool.ProposalPool;
@@ -8,6 +10,7 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.range.VoterAttestation;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -20,38 +23,59 @@ public final class BlockShares {
 
   private static final double AVERAGED_MS = 1_000;
 
-  /** The rates are per second. Those of proposals are in units of their share cost. */
-  private final Map<String, Double> ratesByMember = new HashMap<>();
+  /** One member's rates per second. A cost is in the units of a block's shares. */
+  private static final class MemberRates {
+    double count;
+    double cost;
 
+    /** That of the proposals which this node has accepted. */
+    double ownCost;
+  }
+
+  private final Map<String, MemberRates> ratesByMember = new HashMap<>();
   private final EpochContext context;
+  private final Multiset<String> nodeMemberIds = HashMultiset.create();
   private double recordRate;
   private double ownRecordRate;
   private long committedMs = ReplicaContext.NEVER_MS;
 
   public BlockShares(EpochContext context) {
     this.context = context;
+    context.epoch.snapshot().nodes().forEach(node -> nodeMemberIds.add(node.memberId()));
   }
 
-  public void onCommitted(Block block) {
+  /** {@code ownProposals} are those of the block that this node had accepted. */
+  public void onCommitted(Block block, List<SignedProposal> ownProposals) {
     double decay = StrictMath.exp((committedMs - context.getNowMs()) / AVERAGED_MS);
     double increment = 1_000 / AVERAGED_MS;
     committedMs = context.getNowMs();
-    ratesByMember.replaceAll((_, rate) -> rate * decay);
+    for (MemberRates rates : ratesByMember.values()) {
+      rates.count *= decay;
+      rates.cost *= decay;
+      rates.ownCost *= decay;
+    }
     recordRate *= decay;
     ownRecordRate *= decay;
     if (!block.hasParts() || context.selfIndex < 0) {
       return;
     }
     for (SignedProposal signed : block.listProposals()) {
-      ratesByMember.merge(
-          signed.proposal().memberId(),
-          increment * ProposalPool.computeShareCost(signed),
-          Double::sum);
+      MemberRates rates = getRates(signed.proposal().memberId());
+      rates.count += increment;
+      rates.cost += increment * ProposalPool.computeShareCost(signed);
+    }
+    for (SignedProposal signed : ownProposals) {
+      getRates(signed.proposal().memberId()).ownCost +=
+          increment * ProposalPool.computeShareCost(signed);
     }
     for (RangeRecord record : block.listRecords()) {
       recordRate += increment;
       ownRecordRate += isSignedBySelf(record) ? increment : 0;
     }
+  }
+
+  private MemberRates getRates(String memberId) {
+    return ratesByMember.computeIfAbsent(memberId, _ -> new MemberRates());
   }
 
   public boolean isSignedBySelf(RangeRecord record) {
@@ -62,25 +86,35 @@ public final class BlockShares {
     };
   }
 
-  /** Returns whether the member gets so much that only its own load can make it wait. */
+  /** Returns whether the member gets so many proposals, through any nodes, that some must wait. */
   public boolean isFlooding(String memberId) {
-    return ratesByMember.getOrDefault(memberId, 0.0) >= SATURATED_RATE;
+    return getRates(memberId).count >= SATURATED_RATE;
+  }
+
+  /** Returns whether this node gets its part of what a leader gives a member that floods. */
+  public boolean hasFloodShare(String memberId) {
+    return estimateMemberCost(memberId) >= SATURATED_RATE;
   }
 
   /**
-   * Returns whether the member gets its part of full blocks. An honest leader fills half of a block
-   * by equal turns, so capping each member at a waiting member's rate leaves at least half of the
-   * total. This requires a quarter.
+   * Returns whether this node gets its part of the member's share of full blocks. An honest leader
+   * fills half of a block by equal turns, so capping each member at a waiting member's rate leaves
+   * at least half of the total. This requires a quarter.
    */
   public boolean hasMemberShare(String memberId) {
-    double memberRate = ratesByMember.getOrDefault(memberId, 0.0);
-    double cappedRate = 0;
-    double totalRate = 0;
-    for (double rate : ratesByMember.values()) {
-      cappedRate += Math.min(rate, memberRate);
-      totalRate += rate;
+    double memberCost = estimateMemberCost(memberId);
+    double cappedCost = 0;
+    double totalCost = 0;
+    for (MemberRates rates : ratesByMember.values()) {
+      cappedCost += Math.min(rates.cost, memberCost);
+      totalCost += rates.cost;
     }
-    return 4 * cappedRate > totalRate;
+    return 4 * cappedCost > totalCost;
+  }
+
+  /** A member's senders take equal turns, so this is its rate if all its nodes have a backlog. */
+  private double estimateMemberCost(String memberId) {
+    return getRates(memberId).ownCost * Math.max(1, nodeMemberIds.count(memberId));
   }
 
   /** Returns whether blocks hold so many records that the leader may lack the time for more. */
