@@ -10,7 +10,8 @@
 
 Holding an abandoned block's records as received ones was rejected on paper: after each change of leader, every node would forward hundreds of them to the new leader.
 
-**Cost.** About 16 nodes compare an abandoned block's records with their tallies, within the work of one maintenance run, and send nothing. A pairing counts as 25 Ed25519 checks
-in that run's budget, and only an invalid record causes one.
+**Cost.** About 16 nodes compare an abandoned block's records with their tallies, within the work of one maintenance run, and send nothing. Only an invalid record causes a pairing,
+and a run has two. At first each pairing took 25 Ed25519 checks of the run's shared budget. Forging relays then delayed a valid offense beyond 15 s
+(`RecordAdversaryTest`, `FORGING_RELAY` on 22 nodes).
 
 **What remains.** The records of an invalid block are not compared. Their signatures are unverified, so they could displace valid ones.

@@ -47,10 +47,10 @@ final class RecordChecker {
   static final int MAX_FORWARDED_COUNT = 16;
 
   private static final int MAX_SHARED_COUNT = 2;
+  private static final int MAX_PAIRING_COUNT = 2;
   private static final int MAX_RECORDS_PER_SENDER = 32;
   private static final int MAX_WORK = 2_048;
   private static final int SIGNATURE_WORK = 24;
-  private static final int PAIRING_WORK = 600;
   private static final int COLD_PAGE_WORK = 64;
   private static final int COLD_LOAD_PER_WORK = 1_024;
 
@@ -83,6 +83,7 @@ final class RecordChecker {
   private final List<SubmittedRecord> dueForwards = new ArrayList<>();
   private long remainingWork;
   private int sharedCount;
+  private int pairingCount;
   private boolean isBacklogged;
   private boolean isReading;
   private boolean isReadAwaited;
@@ -105,6 +106,7 @@ final class RecordChecker {
   void runMaintenance() {
     remainingWork = Math.min(remainingWork, 0) + MAX_WORK;
     sharedCount = 0;
+    pairingCount = 0;
     dueForwards.clear();
     isBacklogged = records.listDueQueues(replica.getNowMs()).size() >= BACKLOG_SENDER_COUNT;
     checkDueRecords();
@@ -142,6 +144,9 @@ final class RecordChecker {
 
   private void checkRecord(HeldRecord held, EngineState state) {
     long nowMs = replica.getNowMs();
+    if (held.isLocal && !held.isVerified && !verifyBlsSignature(held)) {
+      return;
+    }
     remainingWork -= 1 + held.record.choices().wordCount() / 4;
     if (!held.isLocal) {
       RecordAssessment assessment = state.assessRecord(held.record, replica.getBlockTimeMs(state));
@@ -179,6 +184,19 @@ final class RecordChecker {
                       ? CHECK_DELAY_MS
                       : RetentionClock.FORWARD_INTERVAL_MS));
     }
+  }
+
+  /** Pairings have their own limit, so that forgeries delay no record with a valid signature. */
+  private boolean verifyBlsSignature(HeldRecord held) {
+    if (pairingCount++ < MAX_PAIRING_COUNT) {
+      return verifyRecord(held);
+    }
+    if (clock.hasExpired(held.retentionStartMs)) {
+      records.releaseRecord(held);
+    } else {
+      records.setDueMs(held, replica.getNowMs() + CHECK_DELAY_MS);
+    }
+    return false;
   }
 
   /** Execution finds a conflict with any other record that counts. */
@@ -377,7 +395,9 @@ final class RecordChecker {
     remainingWork -= candidates.size() / 4;
     for (HeldRecord other : candidates) {
       boolean hasSameAnchor = other.record.anchor().equals(held.record.anchor());
-      if ((hasSameAnchor || others.size() < MAX_PAIR_COUNT) && held.conflictsWith(other.record)) {
+      if ((hasSameAnchor || others.size() < MAX_PAIR_COUNT)
+          && (other.isVerified || !other.isLocal)
+          && held.conflictsWith(other.record)) {
         if (remainingWork-- <= -candidates.size() / 4 || held.isReleased) {
           return false;
         }
@@ -448,7 +468,7 @@ final class RecordChecker {
     for (long epochNumber : new LinkedHashSet<>(List.of(firstNumber, held.epoch))) {
       Epoch epoch = held.isVerified ? null : replica.ledger().findEpoch(epochNumber).orElse(null);
       if (epoch != null && epoch.rulesVersion() >= RulesVersion.FOURTH) {
-        remainingWork -= isAggregate ? PAIRING_WORK : SIGNATURE_WORK;
+        remainingWork -= SIGNATURE_WORK;
         held.isVerified = held.record.verify(replica.scheme(), epoch);
         held.epoch = held.isVerified ? epochNumber : held.epoch;
       }

@@ -53,6 +53,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyStore;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -533,6 +534,7 @@ class HttpApiTest {
             directory.resolve("key.pem"),
             "PRIVATE KEY",
             store.getKey("api", "password".toCharArray()).getEncoded());
+    Files.setPosixFilePermissions(keyFile, PosixFilePermissions.fromString("rw-------"));
     CirraneNode node = cluster.getNode(3);
     ReceiptVerifier verifier =
         new ReceiptVerifier(NativeSignatureScheme.INSTANCE, cluster.getGenesis());
