@@ -12,6 +12,6 @@ A barrier before every page would cost one per second and reader on an idle ledg
 Resetting the cursor when the policy changes would have missed `watch --after`, and a change while the node is down.
 
 **Cost.** One barrier and a second read per page with a deadline event, and one task of the replica thread per page with new openings. Without a quorum, such a page waits.
-A mirror runs no barrier, so one that is cut off still reports as of its last head.
+A mirror runs no barrier, so it sends such a page only while a node confirms that it is current (`StaleSourcesTest.aCutOffMirrorSendsNoDeadlineEvent`).
 
 **Tests.** `NotificationsTest`: `aNodeThatStartsWithoutAQuorumPostsAllLaterEventsAndNoStaleDeadline`, `aMissingOutcomeIndexCausesNoDeadlineEvent`, `aShorterWarningTimeMovesTheDeadlineEvent`.

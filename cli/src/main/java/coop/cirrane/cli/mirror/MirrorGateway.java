@@ -76,6 +76,15 @@ final class MirrorGateway extends LedgerGateway {
   }
 
   @Override
+  public void confirmCurrent() {
+    awaitBarrier();
+    if (sources.findConfirmationAge().isEmpty()) {
+      throw new ApiException(
+          ErrorCode.UNAVAILABLE, "no node has recently confirmed that this mirror is current");
+    }
+  }
+
+  @Override
   public void requestEmptyBlock() {
     long knownEpoch = ledger.ledger().getFinalizedState().epoch().number();
     sources.getAll().forEach(source -> source.requestEmptyBlock(knownEpoch));

@@ -2,12 +2,16 @@ package coop.cirrane.cli.member;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.cli.CommandResult;
+import coop.cirrane.client.MemberSigner;
 import coop.cirrane.core.json.Json;
+import coop.cirrane.core.proposal.KeyChange;
+import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.node.TestSupport;
 import coop.cirrane.node.api.ApiCluster;
 import java.io.IOException;
@@ -107,6 +111,31 @@ class ScheduleCommandsTest {
     proposeRows(rows.subList(0, 102)).assertExitCode(0);
     proposeRows(rows.subList(102, 400), "--dry-run").assertExitCode(0);
     proposeRows(rows.subList(102, 401), "--dry-run").assertExitCode(1);
+  }
+
+  /** The ledger would supersede the proposal. Only the command counts scheduled versions. */
+  @Test
+  void knownIssueTheDryRunRouteIgnoresAFullSchedule() throws IOException {
+    List<String> rows =
+        IntStream.range(0, 401)
+            .mapToObj(index -> "route,1," + Instant.parse(APRIL).plusSeconds(900L * index) + ",")
+            .toList();
+    proposeRows(rows.subList(0, 400)).assertExitCode(0);
+    proposeRows(rows.subList(400, 401), "--dry-run").assertExitCode(1);
+
+    SignedProposal signed =
+        new MemberSigner(cluster.getGenesis(), "member-0", cluster.getMemberKey(0).toPrivateKey())
+            .signProposal(
+                List.of(new KeyChange("tariff_parameter", "route", "1")),
+                "",
+                Instant.parse(JULY),
+                Duration.ofHours(1));
+    assertNull(
+        cluster
+            .createClient(cluster.getUrl(0))
+            .previewProposal(signed.proposal(), ApiCluster.TIMEOUT)
+            .join()
+            .supersededReason());
   }
 
   @Test

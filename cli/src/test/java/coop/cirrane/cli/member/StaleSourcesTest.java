@@ -47,6 +47,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Puts a cut-off mirror, a replaying node and a node with short pages before each read command. */
@@ -304,8 +305,9 @@ class StaleSourcesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void watchLeavesANodeThatClaimsAnEndlessBacklog(boolean advancesCursor) throws IOException {
+  @CsvSource({"false, true", "true, true", "false, false"})
+  void watchLeavesANodeWhoseEventsNeverArrive(boolean advancesCursor, boolean hasMore)
+      throws IOException {
     try (FaultyNode node = new FaultyNode(cluster)) {
       node.replaceBodies(
           "/v1/notifications",
@@ -316,10 +318,19 @@ class StaleSourcesTest {
                 new Notification.Page(
                     List.of(),
                     after.withNextDeadline(after.nextDeadlineMs() + (advancesCursor ? 1 : 0)),
-                    true));
+                    hasMore));
           });
       assertWatchIsComplete(node.getUrl());
     }
+  }
+
+  @Test
+  void aCutOffMirrorSendsNoDeadlineEvent() {
+    TestSupport.waitUntil(
+        "the mirror is not ready", () -> cutOffMirror.get("/v1/ready").statusCode() == 503);
+    String target = "/v1/notifications?events=deadline&after=" + oldCursor;
+    assertTrue(cluster.get(1, target).body().contains("open-early"));
+    assertEquals(503, cutOffMirror.get(target).statusCode());
   }
 
   @Test

@@ -107,6 +107,17 @@ class VerifyCommandTest {
     verifyFile(file, "--trusted-head", headFile, "--snapshot", snapshotFile).assertExitCode(1);
   }
 
+  /** Such a file is genuine, as a node sends it for a known epoch, and should get no verdict. */
+  @Test
+  void knownIssueAnOldReceiptThatStartsAfterTheGenesisIsCalledInvalid(@TempDir Path directory)
+      throws IOException {
+    JsonNode receipt = Json.readFile(VECTORS.resolve("valid/receipt-epoch-2.json"), JsonNode.class);
+    ((ArrayNode) receipt.get("transitions")).remove(0);
+    Path file = directory.resolve("receipt.json");
+    Json.writeFile(file, receipt);
+    verifyFile(file).assertExitCode(1);
+  }
+
   /** Retired keys could have signed each of these, as they could a whole earlier epoch. */
   @Test
   void trustedHeadVouchesForNothingThatRestsOnEarlierKeys() {

@@ -29,6 +29,11 @@ public abstract class LedgerGateway {
   /** Blocks until the ledger is current, or throws an exception that a route reports as 503. */
   public abstract void awaitBarrier();
 
+  /** Like {@link #awaitBarrier}, and it also fails at a mirror that no node confirms as current. */
+  public void confirmCurrent() {
+    awaitBarrier();
+  }
+
   /** Asks an idle ledger for a block, without waiting for it. */
   public abstract void requestEmptyBlock();
 }

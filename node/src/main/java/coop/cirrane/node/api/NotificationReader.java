@@ -125,8 +125,8 @@ public final class NotificationReader {
   }
 
   /**
-   * Like {@link #readPage}, for a caller without a read barrier. A deadline event states that its
-   * proposal is still open, so a page with one is read again after a barrier.
+   * Reads at the present. A deadline event states that its proposal is still open, so a page with
+   * one is read again after a barrier.
    */
   public Notification.Page readConfirmedPage(QueryRunner runner) throws InterruptedException {
     var confirmingReader = new NotificationReader(archive, gateway, selection, cursor);
@@ -134,12 +134,12 @@ public final class NotificationReader {
     if (page.notifications().stream().noneMatch(item -> item.event() == Event.DEADLINE)) {
       return page;
     }
-    gateway.awaitBarrier();
+    gateway.confirmCurrent();
     return confirmingReader.readPage(runner);
   }
 
-  /** Reads at the present: by this node's clock, or by its peers' if that is known to be wrong. */
-  Notification.Page readPage(QueryRunner runner) throws InterruptedException {
+  /** Reads by this node's clock, or by its peers' if that is known to be wrong. */
+  private Notification.Page readPage(QueryRunner runner) throws InterruptedException {
     return readPage(
         runner,
         isSelected(Event.DEADLINE)

@@ -72,7 +72,7 @@ record NotificationRoutes(LedgerArchive archive, LedgerGateway gateway, FilterVa
     }
     gateway.awaitBarrier();
     Notification.Page page =
-        createReader(request, cursor).readPage(QueryRunner.forRequest(gateway, request));
+        createReader(request, cursor).readConfirmedPage(QueryRunner.forRequest(gateway, request));
     return gateway.runQuery(request, () -> ApiResponse.createJson(page));
   }
 

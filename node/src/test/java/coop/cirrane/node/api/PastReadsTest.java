@@ -16,6 +16,7 @@ import coop.cirrane.core.ballot.ChoiceVector;
 import coop.cirrane.core.block.ReadPoint;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
+import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.SnapshotChange;
 import coop.cirrane.core.evidence.EpochRecord;
 import coop.cirrane.core.json.Json;
@@ -25,6 +26,7 @@ import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.receipt.OpenBallots;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.core.receipt.VerificationException;
+import coop.cirrane.ledger.TestNetwork;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.engine.EngineChain;
 import coop.cirrane.ledger.engine.EngineState;
@@ -96,11 +98,19 @@ class PastReadsTest {
     return new ReceiptVerifier(ledger.getNetwork().scheme(), ledger.getNetwork().genesis());
   }
 
-  @ParameterizedTest(name = "seed={0}")
-  @CsvSource({"1", "2", "3", "4"})
-  void restoresThePendingChangesOfEachEarlierHeight(long seed, @TempDir Path directory)
-      throws IOException {
-    RandomLedger ledger = RandomLedger.create(seed, 110);
+  /** The second change passes in the boundary block that the first one causes. */
+  @Test
+  void restoresThePendingChangesOfEachEarlierHeight(@TempDir Path directory) throws IOException {
+    EngineChain chain = EngineChain.createFenced(TestNetwork.createModelled(20, 20, 20, 20, 20));
+    long firstNumber =
+        chain.openProposals(
+            chain.createProposal(ProposalType.WEIGHT_CHANGE, TestNetwork.getNodeId(0), "21"),
+            chain.createProposal(ProposalType.WEIGHT_CHANGE, TestNetwork.getNodeId(1), "22"));
+    chain.vote(firstNumber, "y", chain.listNodeIndexes());
+    chain.vote(firstNumber + 1, "y", chain.listNodeIndexes());
+    chain.commitEmptyBlock();
+    assertEquals(103, chain.getState().epoch().snapshot().totalWeight());
+    RandomLedger ledger = RandomLedger.wrapChain(chain);
     try (LedgerStorage storage = ledger.openStorage(directory)) {
       List<List<SnapshotChange>> expected = new ArrayList<>();
       for (long height = 1; height <= ledger.getHeight(); height++) {
