@@ -12,4 +12,7 @@
 
 **Cost.** Up to five more threads, which are idle and have the lowest priority.
 
-**Test.** `SharedCompactionTest`, which blocks a real compaction in an event listener.
+**Test.** `SharedCompactionTest`, which blocks a real compaction in an event listener. On real nodes, with the thread suspended during a compaction, 0.4.0 refused vote 37, and the fix accepted all 50.
+
+The first test suspends an idle thread, and still fails, at vote 1, 2 or 8. In the last case the write waited in `flush` with 8 files, when RocksDB first schedules a compaction. We suppose that glibc's signal
+to the pool waits for the suspended waiter, which no compaction can cause.

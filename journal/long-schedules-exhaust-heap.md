@@ -28,16 +28,18 @@ The bound on unfinalized blocks counted only the values of written rows, so a de
 
 ## Fix
 
-- `KeyEdit` keeps a block's own writes and the schedule's start times, 3 KB at most. It decodes one key at a time when the block is built.
+- `KeyEdit` keeps a block's own writes, and near the limit of 400 the schedule's start times, 3 KB. It decodes one key at a time when the block is built.
 - `StoredRecord` stores a schedule in immutable rows of 32 versions. A row of release 0.4.0 is a record without segments, and is split at its next write.
-- `ObsoleteRows` deletes 16,384 rows per block, and stores the version numbers of the rest, one row per key. A block can create at most about 13,300 such rows, so the queue drains.
+- `ObsoleteRows` deletes 16,384 rows per block, and stores the version numbers of the rest, one row per key. A block can create at most about 13,300 such rows, so the queue drains. It pauses while 8 blocks are not final.
 - `BlockTree` counts keys, deletions and 96 bytes per change.
 
 ## Cost
 
-Every block reads one more row, the queue's cursors. A scheduled write reads its key twice, and a full schedule is 13 rows. The time of a write still grows with the schedule,
+Every block reads one more row, the queue's cursors. A full schedule is 13 rows, which a write reads twice near the limit. Ordinary writes took 5.2, 5.5 and 4.9 us in `bin/value-map-benchmark` on `zipf`, against 7.0, 5.1 and 5.0 before.
+The time of a write still grows with the schedule,
 since `earlier_root` needs up to 800 hashes when the first version leaves; only a rules version can charge that. A release up to 0.4.0 cannot read a record with segments.
 
 ## Tests
 
-`LongScheduleTest`. With the fix, the four proposals of the first run were decided in 2 s without an exit.
+`LongScheduleTest`. With the fix, the four proposals of the first run were decided in 2 s without an exit. In another run, 0.4.0 exited 5 times in 60 s with one of four proposals decided; the same
+directories then started with the fix, and decided the rest within 10 s.

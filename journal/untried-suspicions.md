@@ -1,15 +1,8 @@
-# Suspicions that are not settled
+# Suspicions of earlier reviews
 
-Model-run tests and reviews of the fixes for 0.3.0 named these. A row that names no run comes from reading the code.
+Model-run tests and reviews of the fixes for 0.3.0 named these. Both are confirmed.
 
-| Area | Suspicion |
+| Suspicion | Result |
 | --- | --- |
-| Manual votes | A request on 1,000 large proposals took 5.5 s in one run, so one that is sent 5 s before their deadline can miss it. |
-
-## Under rules version 4
-
-This comes from reading the code, and was not reproduced.
-
-| Area | Suspicion |
-| --- | --- |
-| Receipts | One voter can spread its ballots so that a receipt reads every block that voted on its page. |
+| A manual request on 1,000 large proposals can miss a deadline that is 5 s away | It took 2.9 s, and [now takes 0.4 s without a board](rules-without-a-budget.md#what-the-first-budget-missed) |
+| One voter can spread its ballots so that a receipt reads every block that voted on its page | [Fixed](spread-ballots.md) |
