@@ -37,7 +37,7 @@ The bound on unfinalized blocks counted only the values of written rows, so a de
 
 Every block reads one more row, the queue's cursors. A full schedule is 13 rows, which a write reads twice near the limit. Ordinary writes took 5.2, 5.5 and 4.9 us in `bin/value-map-benchmark` on `zipf`, against 7.0, 5.1 and 5.0 before.
 The time of a write still grows with the schedule,
-since `earlier_root` needs up to 800 hashes when the first version leaves; only a rules version can charge that. A release up to 0.4.0 cannot read a record with segments.
+since `earlier_root` needs up to 800 hashes when the first version leaves; only a rules version can charge that. The index has version 4, so that 0.4.0, which cannot read segments, refuses it.
 
 ## Tests
 

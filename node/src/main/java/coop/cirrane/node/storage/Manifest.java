@@ -21,7 +21,7 @@ record Manifest(
     Digest ledgerId, Position tip, Optional<Head> latestHead, Position pruned, Optional<Gap> gap)
     implements Encodable {
   /** Each version has further kinds of rows, and reads an earlier index as it is. */
-  static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION = 4;
 
   /** A block's height and the ledger size after it. */
   record Position(long height, long ledgerSize) implements Encodable {
