@@ -27,7 +27,7 @@
 
 **Limit.** If no peer delivers a checkpoint, the catch-up is unbounded as before. The backfill needs space for the blocks between the opening of a proposal and its deadline, as the node did at that time.
 On a smaller disk it stays paused, and no newer block is pruned (`CheckpointCrashTest.knownIssueNoBlockAfterAPausedBackfillIsPruned`). The 280 MB volume is such a disk: its history was written in about a minute
-with deadlines of 25 s, so the node runs and is ready, but its backfill stays at block 964 of 1,955. The tier's backfill on 300 MB completed in 112 s. Declaring the gap pruned would end such a pause.
+with deadlines of 25 s, so the node runs and is ready, but its backfill stays at block 964 of 1,955. With deadlines of 8 s and a slower load, it completed on the same volume in 20 s. The tier's backfill on 300 MB completed in 112 s. Declaring the gap pruned would end such a pause.
 That was not built: a disk that is low only for a while would irreversibly lose history that its retention period covers.
 
 **Tests.** `LedgerSyncTest.backfillsOnlyOneResponseUntilTheDiskHasSpace`, `CheckpointCrashTest.deletesOnlyTheOrphansWhoseBlocksPeersConfirm`, `ArchiveTierTest.checksAKnownObjectWithoutLocalSpace`
