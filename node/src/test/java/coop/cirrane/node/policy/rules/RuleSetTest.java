@@ -205,6 +205,8 @@ class RuleSetTest {
       current_version == 3 && "node-2" in offenders; 1; NO
       value == null; null; NO
       value.limit == null && !has(value.price); {"limit": null}; NO
+      type(value) == map && has(value.price) && value.price > 500; 0.15; YES
+      type(value) == map && has(value.price) && value.price > 500; {"price": 501}; NO
       value.exists(hour, hour > 23); [1, 24]; NO
       type(value) == string; 5; YES
       expected_version == 3 && effective_ms == null && deadline_ms - now_ms == 1000; 1; NO
