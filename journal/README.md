@@ -168,36 +168,43 @@ Most of these describe a bug and its fix. Those on sheets, ballot sets, late rec
 - **Limits of the design:** [limit-freshness](limit-freshness.md), [limit-lost-journal](limit-lost-journal.md), [limit-order-before-commit](limit-order-before-commit.md),
   [limit-padding](limit-padding.md), [limit-pruned-copies](limit-pruned-copies.md), [limit-quorum-overlap](limit-quorum-overlap.md),
   [limit-retired-keys](limit-retired-keys.md), [limit-rules-and-operators](limit-rules-and-operators.md), [limit-shared-capacity](limit-shared-capacity.md),
-  [limit-unstored-signature](limit-unstored-signature.md)
-- **Retired keys:** [retired-keys-accuse-node](retired-keys-accuse-node.md), [retired-keys-halt-nodes](retired-keys-halt-nodes.md),
-  [retired-keys-poison-backfill](retired-keys-poison-backfill.md), [retired-keys-undo-override](retired-keys-undo-override.md),
-  [trusted-head-retired-keys](trusted-head-retired-keys.md)
+  [limit-unstored-signature](limit-unstored-signature.md), [limit-voided-manual-vote](limit-voided-manual-vote.md),
+  [received-proposal-has-one-copy](received-proposal-has-one-copy.md)
+- **Retired keys:** [retired-key-silences-successor](retired-key-silences-successor.md), [retired-keys-accuse-node](retired-keys-accuse-node.md),
+  [retired-keys-halt-nodes](retired-keys-halt-nodes.md), [retired-keys-poison-backfill](retired-keys-poison-backfill.md),
+  [retired-keys-undo-override](retired-keys-undo-override.md), [trusted-head-retired-keys](trusted-head-retired-keys.md)
 
 ### Consensus
 
 - **Leaders, stalls and forks:** [backlog-age](backlog-age.md), [barrier-congestion](barrier-congestion.md), [block-memory](block-memory.md),
-  [disconnected-leader-keeps-windows](disconnected-leader-keeps-windows.md), [heavy-node-without-honest-source](heavy-node-without-honest-source.md),
-  [idle-nullify-votes](idle-nullify-votes.md), [ignored-branch](ignored-branch.md), [light-nodes-down](light-nodes-down.md),
+  [disconnected-leader-keeps-windows](disconnected-leader-keeps-windows.md), [false-objections](false-objections.md),
+  [heavy-node-without-honest-source](heavy-node-without-honest-source.md), [idle-nullify-votes](idle-nullify-votes.md), [ignored-branch](ignored-branch.md),
+  [light-nodes-down](light-nodes-down.md), [long-schedules-exhaust-heap](long-schedules-exhaust-heap.md), [many-weight-changes](many-weight-changes.md),
   [notarized-blocks-without-finalization](notarized-blocks-without-finalization.md), [slow-links](slow-links.md), [slow-node-misses-leaders](slow-node-misses-leaders.md),
-  [stalled-views](stalled-views.md), [starved-tick-hides-cpu-shortage](starved-tick-hides-cpu-shortage.md)
+  [stalled-views](stalled-views.md), [starved-tick-hides-cpu-shortage](starved-tick-hides-cpu-shortage.md), [timeout-cap-stops-chain](timeout-cap-stops-chain.md)
 - **Clocks:** [future-block-time](future-block-time.md), [slow-clock-rollback](slow-clock-rollback.md), [slow-clock-stale-value](slow-clock-stale-value.md),
-  [slow-link-hides-wrong-clock](slow-link-hides-wrong-clock.md), [unprobed-clock](unprobed-clock.md)
-- **Restarts:** [recovering-node-never-prunes](recovering-node-never-prunes.md), [recovery-query-verifies-all-sets](recovery-query-verifies-all-sets.md),
-  [recovery-reply-limit](recovery-reply-limit.md), [restored-cluster-status](restored-cluster-status.md), [restored-nodes-report-ready](restored-nodes-report-ready.md)
+  [slow-link-hides-wrong-clock](slow-link-hides-wrong-clock.md), [unprobed-clock](unprobed-clock.md), [wrong-clock-selects-answers](wrong-clock-selects-answers.md)
+- **Restarts:** [copied-journal-blocks-fence](copied-journal-blocks-fence.md), [recovering-node-never-prunes](recovering-node-never-prunes.md),
+  [recovery-query-verifies-all-sets](recovery-query-verifies-all-sets.md), [recovery-reply-limit](recovery-reply-limit.md),
+  [restarts-end-windows](restarts-end-windows.md), [restored-cluster-status](restored-cluster-status.md), [restored-nodes-report-ready](restored-nodes-report-ready.md),
+  [sigterm-hangs-on-submission](sigterm-hangs-on-submission.md)
 - **Admission and withdrawals:** [backlog-delays-other-client](backlog-delays-other-client.md), [backlog-resend](backlog-resend.md), [colliding-keys](colliding-keys.md),
   [flood-starves-member](flood-starves-member.md), [large-withdrawals](large-withdrawals.md), [many-members-fill-in-flight-limit](many-members-fill-in-flight-limit.md),
-  [oversized-submission](oversized-submission.md), [shared-withdrawal-slots](shared-withdrawal-slots.md),
-  [withdrawal-after-rotation-lost](withdrawal-after-rotation-lost.md), [withdrawal-waits-behind-flood](withdrawal-waits-behind-flood.md)
-- **Peer connections:** [bootstrap-and-rotated-key](bootstrap-and-rotated-key.md), [descriptor-exhaustion](descriptor-exhaustion.md),
-  [descriptor-reserve](descriptor-reserve.md), [dial-never-retried](dial-never-retried.md), [half-open-proxy-flow](half-open-proxy-flow.md),
-  [large-frames-block-replica](large-frames-block-replica.md), [many-flooding-peers](many-flooding-peers.md), [peers-exhaust-descriptors](peers-exhaust-descriptors.md),
-  [rotated-peer-keys](rotated-peer-keys.md), [timeouts-below-round-trip](timeouts-below-round-trip.md), [tls-rotation-stays-ready](tls-rotation-stays-ready.md)
+  [oversized-submission](oversized-submission.md), [quotas-across-changes](quotas-across-changes.md), [shared-withdrawal-slots](shared-withdrawal-slots.md),
+  [withdrawal-after-rotation-lost](withdrawal-after-rotation-lost.md), [withdrawal-waits-behind-flood](withdrawal-waits-behind-flood.md),
+  [withdrawn-proposal-reopened](withdrawn-proposal-reopened.md)
+- **Peer connections:** [bootstrap-and-rotated-key](bootstrap-and-rotated-key.md), [checkpoint-fetch-blames-peers](checkpoint-fetch-blames-peers.md),
+  [descriptor-exhaustion](descriptor-exhaustion.md), [descriptor-reserve](descriptor-reserve.md), [dial-never-retried](dial-never-retried.md),
+  [guest-delays-catch-up](guest-delays-catch-up.md), [half-open-proxy-flow](half-open-proxy-flow.md), [large-frames-block-replica](large-frames-block-replica.md),
+  [many-flooding-peers](many-flooding-peers.md), [peers-exhaust-descriptors](peers-exhaust-descriptors.md), [rotated-peer-keys](rotated-peer-keys.md),
+  [timeouts-below-round-trip](timeouts-below-round-trip.md), [tls-rotation-stays-ready](tls-rotation-stays-ready.md)
 
 ### Voting
 
 - **Deadlines and backlogs:** [atomic-votes-miss-deadline](atomic-votes-miss-deadline.md),
   [backlog-delays-ballots-after-boundary](backlog-delays-ballots-after-boundary.md), [decision-backlog](decision-backlog.md),
   [delayed-set-expires-batches](delayed-set-expires-batches.md), [expiry-behind-later-plain-deadlines](expiry-behind-later-plain-deadlines.md),
+  [late-ballots-miss-deadlines](late-ballots-miss-deadlines.md), [late-record-blocks-window](late-record-blocks-window.md),
   [leader-expires-backlog](leader-expires-backlog.md), [overdue-ballots-delay-timely](overdue-ballots-delay-timely.md),
   [pause-under-delayed-votes](pause-under-delayed-votes.md), [shared-batch-misses-deadline](shared-batch-misses-deadline.md),
   [staggered-backlog-starves-atomic](staggered-backlog-starves-atomic.md), [withdrawals-expire-backlog](withdrawals-expire-backlog.md)
@@ -206,8 +213,9 @@ Most of these describe a bug and its fix. Those on sheets, ballot sets, late rec
   [checkpoint-drops-signer-ballots](checkpoint-drops-signer-ballots.md), [checkpoint-duplicate-row](checkpoint-duplicate-row.md),
   [clock-step-drops-ballots](clock-step-drops-ballots.md), [crash-loses-late-ballot](crash-loses-late-ballot.md), [crash-loses-late-yes](crash-loses-late-yes.md),
   [epoch-requests-used-up](epoch-requests-used-up.md), [image-checkpoint-changes-choice](image-checkpoint-changes-choice.md),
-  [late-ballots-in-key-rotation](late-ballots-in-key-rotation.md), [late-dissent-not-escalated](late-dissent-not-escalated.md),
-  [late-records-in-idle-cluster](late-records-in-idle-cluster.md), [late-yes-omitted](late-yes-omitted.md), [old-release-large-set](old-release-large-set.md),
+  [late-ballot-reads-later-state](late-ballot-reads-later-state.md), [late-ballots-in-key-rotation](late-ballots-in-key-rotation.md),
+  [late-dissent-not-escalated](late-dissent-not-escalated.md), [late-records-in-idle-cluster](late-records-in-idle-cluster.md), [late-yes-omitted](late-yes-omitted.md),
+  [new-policy-casts-unjudged-ballot](new-policy-casts-unjudged-ballot.md), [old-release-large-set](old-release-large-set.md),
   [refusal-drops-late-choices](refusal-drops-late-choices.md), [restart-drops-late-ballots](restart-drops-late-ballots.md),
   [restart-loses-late-yes](restart-loses-late-yes.md), [successor-casts-predecessor-choice](successor-casts-predecessor-choice.md),
   [wiped-node-forgets-recorded-vote](wiped-node-forgets-recorded-vote.md)
@@ -217,47 +225,57 @@ Most of these describe a bug and its fix. Those on sheets, ballot sets, late rec
 - **Rules and webhooks:** [aborted-poll-loses-answer](aborted-poll-loses-answer.md), [admitted-node-drops-answer](admitted-node-drops-answer.md),
   [answer-lost-at-shutdown](answer-lost-at-shutdown.md), [closed-connection-keeps-yes](closed-connection-keeps-yes.md),
   [evicted-promise-dropped](evicted-promise-dropped.md), [example-webhook-rounding](example-webhook-rounding.md), [failed-repeat-keeps-yes](failed-repeat-keeps-yes.md),
-  [failed-webhook-requests](failed-webhook-requests.md), [folded-comment-drops-condition](folded-comment-drops-condition.md),
+  [failed-webhook-requests](failed-webhook-requests.md), [false-deadline-events](false-deadline-events.md), [field-guard-fails-on-number](field-guard-fails-on-number.md),
+  [first-notifications-lost](first-notifications-lost.md), [folded-comment-drops-condition](folded-comment-drops-condition.md),
   [kept-yes-ignores-later](kept-yes-ignores-later.md), [kept-yes-overrides-no](kept-yes-overrides-no.md), [late-ballot-reads-own-effect](late-ballot-reads-own-effect.md),
-  [lowered-timeout-loses-answer](lowered-timeout-loses-answer.md), [omission-cancels-promise](omission-cancels-promise.md), [policy-alias](policy-alias.md),
-  [repeat-discards-answers](repeat-discards-answers.md), [restart-forgets-question](restart-forgets-question.md),
-  [scheduled-value-lifts-cap](scheduled-value-lifts-cap.md), [unrecorded-webhook-answers](unrecorded-webhook-answers.md), [v1-webhook-unpinned](v1-webhook-unpinned.md),
-  [webhook-error-status-ready](webhook-error-status-ready.md), [webhook-outage-drops-late-ballots](webhook-outage-drops-late-ballots.md),
-  [webhook-outage-hidden](webhook-outage-hidden.md), [webhook-poll-failure-hidden](webhook-poll-failure-hidden.md)
-- **Manual votes:** [ballots-list-oversized](ballots-list-oversized.md), [fast-clock-refuses-late-vote](fast-clock-refuses-late-vote.md),
+  [lowered-timeout-loses-answer](lowered-timeout-loses-answer.md), [notification-page-exceeds-proxy-limit](notification-page-exceeds-proxy-limit.md),
+  [omission-cancels-promise](omission-cancels-promise.md), [policy-alias](policy-alias.md), [repeat-discards-answers](repeat-discards-answers.md),
+  [restart-forgets-question](restart-forgets-question.md), [rule-arithmetic-rounds](rule-arithmetic-rounds.md), [rules-without-a-budget](rules-without-a-budget.md),
+  [scheduled-value-lifts-cap](scheduled-value-lifts-cap.md), [unknown-type-mistakes](unknown-type-mistakes.md),
+  [unrecorded-webhook-answers](unrecorded-webhook-answers.md), [v1-webhook-unpinned](v1-webhook-unpinned.md), [webhook-error-status-ready](webhook-error-status-ready.md),
+  [webhook-outage-drops-late-ballots](webhook-outage-drops-late-ballots.md), [webhook-outage-hidden](webhook-outage-hidden.md),
+  [webhook-poll-failure-hidden](webhook-poll-failure-hidden.md)
+- **Manual votes:** [ballots-list-oversized](ballots-list-oversized.md), [compaction-blocks-manual-votes](compaction-blocks-manual-votes.md),
+  [costly-proposals-block-listing](costly-proposals-block-listing.md), [fast-clock-refuses-late-vote](fast-clock-refuses-late-vote.md),
   [forged-ballot-listing](forged-ballot-listing.md), [late-vote-replaced](late-vote-replaced.md), [lookup-without-fence](lookup-without-fence.md),
-  [manual-vote-errors](manual-vote-errors.md), [manual-vote-full-disk](manual-vote-full-disk.md), [readmitted-node-drops-votes](readmitted-node-drops-votes.md),
-  [ready-without-epoch-request](ready-without-epoch-request.md), [recorded-manual-votes](recorded-manual-votes.md),
+  [manual-vote-errors](manual-vote-errors.md), [manual-vote-full-disk](manual-vote-full-disk.md), [partial-page-drops-vote](partial-page-drops-vote.md),
+  [readmitted-node-drops-votes](readmitted-node-drops-votes.md), [ready-without-epoch-request](ready-without-epoch-request.md),
+  [recorded-manual-votes](recorded-manual-votes.md), [refused-submit-casts-ballots](refused-submit-casts-ballots.md),
   [removed-node-acknowledges-votes](removed-node-acknowledges-votes.md), [replaced-node-acknowledges-votes](replaced-node-acknowledges-votes.md),
-  [second-late-choice](second-late-choice.md), [unknown-id-fails-manual-votes](unknown-id-fails-manual-votes.md),
-  [wiped-node-drops-late-vote](wiped-node-drops-late-vote.md)
+  [second-late-choice](second-late-choice.md), [successor-casts-stored-vote](successor-casts-stored-vote.md), [token-votes-for-the-board](token-votes-for-the-board.md),
+  [unknown-id-fails-manual-votes](unknown-id-fails-manual-votes.md), [wiped-node-drops-late-vote](wiped-node-drops-late-vote.md)
 - **Signer:** [closed-signer-accepts](closed-signer-accepts.md), [signer-greeting-limit](signer-greeting-limit.md),
-  [signer-journal-other-ledger](signer-journal-other-ledger.md), [signer-restart-forced-recovery](signer-restart-forced-recovery.md),
-  [signer-restart-stops-node](signer-restart-stops-node.md), [signer-signs-changed-choice](signer-signs-changed-choice.md)
+  [signer-journal-other-ledger](signer-journal-other-ledger.md), [signer-outage-fills-queue](signer-outage-fills-queue.md),
+  [signer-restart-forced-recovery](signer-restart-forced-recovery.md), [signer-restart-stops-node](signer-restart-stops-node.md),
+  [signer-signs-changed-choice](signer-signs-changed-choice.md), [start-does-not-wait-for-signer](start-does-not-wait-for-signer.md)
 - **Governance:** [ceremony-check-hides-rules](ceremony-check-hides-rules.md), [dominant-member](dominant-member.md),
-  [dry-run-misses-joint-dominance](dry-run-misses-joint-dominance.md), [invalid-row-hides-dominance](invalid-row-hides-dominance.md),
-  [node-joins-successor-member](node-joins-successor-member.md), [overridden-setting-in-force](overridden-setting-in-force.md),
-  [readmission-hides-dominance](readmission-hides-dominance.md), [restart-approves-dominant-member](restart-approves-dominant-member.md),
-  [reused-id-open-proposal](reused-id-open-proposal.md)
+  [dry-run-misses-joint-dominance](dry-run-misses-joint-dominance.md), [ignored-threshold-and-withdrawal-exit-code](ignored-threshold-and-withdrawal-exit-code.md),
+  [invalid-row-hides-dominance](invalid-row-hides-dominance.md), [node-joins-successor-member](node-joins-successor-member.md),
+  [overridden-setting-in-force](overridden-setting-in-force.md), [readmission-hides-dominance](readmission-hides-dominance.md),
+  [restart-approves-dominant-member](restart-approves-dominant-member.md), [reused-id-open-proposal](reused-id-open-proposal.md)
 
 ### Evidence
 
-- **Votes:** [absent-holder-misses-vote](absent-holder-misses-vote.md), [agreeing-vote-comes-second](agreeing-vote-comes-second.md), [expired-votes](expired-votes.md),
-  [idle-cluster-forwards-votes](idle-cluster-forwards-votes.md), [idle-split-votes](idle-split-votes.md), [ignored-offender](ignored-offender.md),
+- **Votes:** [absent-holder-misses-vote](absent-holder-misses-vote.md), [agreeing-vote-comes-second](agreeing-vote-comes-second.md),
+  [certificate-hides-double-vote](certificate-hides-double-vote.md), [expired-votes](expired-votes.md), [idle-cluster-forwards-votes](idle-cluster-forwards-votes.md),
+  [idle-split-votes](idle-split-votes.md), [idle-window-hides-double-vote](idle-window-hides-double-vote.md), [ignored-offender](ignored-offender.md),
   [many-offenders](many-offenders.md), [nullify-backlog-hides-offense](nullify-backlog-hides-offense.md), [old-epoch-votes-circulate](old-epoch-votes-circulate.md),
-  [replaced-connection-loses-vote](replaced-connection-loses-vote.md), [unreached-proposals-never-meet](unreached-proposals-never-meet.md),
+  [open-bugs-of-evidence-and-keys](open-bugs-of-evidence-and-keys.md), [replaced-connection-loses-vote](replaced-connection-loses-vote.md),
+  [signatures-that-missed-the-detector](signatures-that-missed-the-detector.md), [unreached-proposals-never-meet](unreached-proposals-never-meet.md),
   [unreached-window-votes](unreached-window-votes.md)
 - **Ballots:** [chain-conflict-lost-in-crash](chain-conflict-lost-in-crash.md), [changed-choice-offense](changed-choice-offense.md),
   [damaged-block-hides-changed-choice](damaged-block-hides-changed-choice.md), [damaged-block-stops-comparison](damaged-block-stops-comparison.md),
-  [epochs-drop-held-late-record](epochs-drop-held-late-record.md), [excused-evidence-displaces-proof](excused-evidence-displaces-proof.md),
-  [expired-ballots](expired-ballots.md), [exported-offense-names-nobody](exported-offense-names-nobody.md), [fence-hides-offense](fence-hides-offense.md),
-  [kill-erases-double-ballot](kill-erases-double-ballot.md), [late-conflict-with-recorded-ballot](late-conflict-with-recorded-ballot.md),
-  [late-record-before-opening](late-record-before-opening.md), [late-record-id-prefix](late-record-id-prefix.md),
-  [late-vote-accuses-rejoined-node](late-vote-accuses-rejoined-node.md), [missing-history-hides-late-record](missing-history-hides-late-record.md),
-  [old-epochs-hide-ballot](old-epochs-hide-ballot.md), [overdue-ballots-hide-offense](overdue-ballots-hide-offense.md), [padding-hides-ballot](padding-hides-ballot.md),
-  [pause-delays-offense](pause-delays-offense.md), [rejoin-excuses-changed-choice](rejoin-excuses-changed-choice.md),
-  [replay-drops-double-ballot](replay-drops-double-ballot.md), [restart-hides-conflicting-ballot](restart-hides-conflicting-ballot.md), [restored-votes-look-late](restored-votes-look-late.md),
-  [restored-node-accused](restored-node-accused.md), [sigterm-drops-closed-epoch-ballot](sigterm-drops-closed-epoch-ballot.md),
+  [epochs-drop-held-late-record](epochs-drop-held-late-record.md), [evidence-submit-reports-other-entry](evidence-submit-reports-other-entry.md),
+  [excused-evidence-displaces-proof](excused-evidence-displaces-proof.md), [expired-ballots](expired-ballots.md),
+  [expired-double-ballot-in-block](expired-double-ballot-in-block.md), [exported-offense-names-nobody](exported-offense-names-nobody.md),
+  [fence-hides-offense](fence-hides-offense.md), [kill-erases-double-ballot](kill-erases-double-ballot.md),
+  [late-conflict-with-recorded-ballot](late-conflict-with-recorded-ballot.md), [late-record-before-opening](late-record-before-opening.md),
+  [late-record-id-prefix](late-record-id-prefix.md), [late-vote-accuses-rejoined-node](late-vote-accuses-rejoined-node.md),
+  [missing-history-hides-late-record](missing-history-hides-late-record.md), [old-epochs-hide-ballot](old-epochs-hide-ballot.md),
+  [overdue-ballots-hide-offense](overdue-ballots-hide-offense.md), [padding-hides-ballot](padding-hides-ballot.md), [pause-delays-offense](pause-delays-offense.md),
+  [rejoin-excuses-changed-choice](rejoin-excuses-changed-choice.md), [replay-drops-double-ballot](replay-drops-double-ballot.md),
+  [restart-hides-conflicting-ballot](restart-hides-conflicting-ballot.md), [restored-node-accused](restored-node-accused.md),
+  [restored-votes-look-late](restored-votes-look-late.md), [sigterm-drops-closed-epoch-ballot](sigterm-drops-closed-epoch-ballot.md),
   [unrecorded-changed-choice](unrecorded-changed-choice.md)
 - **Held signatures:** [claim-archive-attempt](claim-archive-attempt.md), [claim-checkpoint-clock-origin](claim-checkpoint-clock-origin.md),
   [claims-without-total-limit](claims-without-total-limit.md), [forged-sets-fill-budgets](forged-sets-fill-budgets.md), [later-claims-burst](later-claims-burst.md),
@@ -270,26 +288,31 @@ Most of these describe a bug and its fix. Those on sheets, ballot sets, late rec
   [sealed-segment-rewritten](sealed-segment-rewritten.md), [torn-block-page](torn-block-page.md), [torn-claim-page](torn-claim-page.md),
   [torn-journal-sector](torn-journal-sector.md), [torn-manifest-page](torn-manifest-page.md), [torn-segment-page](torn-segment-page.md),
   [unreadable-page-copy](unreadable-page-copy.md), [unreadable-sector](unreadable-sector.md), [unreadable-torn-page](unreadable-torn-page.md)
-- **Damage and repair:** [interleaved-damage-stalls-repair](interleaved-damage-stalls-repair.md), [large-block-repair](large-block-repair.md),
+- **Damage and repair:** [damaged-manifest-pointer](damaged-manifest-pointer.md), [imitated-segment-frames](imitated-segment-frames.md),
+  [interleaved-damage-stalls-repair](interleaved-damage-stalls-repair.md), [large-block-repair](large-block-repair.md),
   [lost-segments-stay-ready](lost-segments-stay-ready.md), [missing-index-manifest](missing-index-manifest.md), [mixed-release-repair](mixed-release-repair.md),
-  [page-repair-leaves-file](page-repair-leaves-file.md), [repair-leaves-temporary-file](repair-leaves-temporary-file.md), [repair-without-head](repair-without-head.md),
-  [restart-forgets-damage](restart-forgets-damage.md), [scrubber-never-wraps](scrubber-never-wraps.md), [segment-lost-while-running](segment-lost-while-running.md),
-  [stored-question-damaged-block](stored-question-damaged-block.md), [truncated-active-segment](truncated-active-segment.md),
-  [unindexed-damage-drops-history](unindexed-damage-drops-history.md)
-- **Checkpoints and backfill:** [backfill-ignores-bootstrap-peer](backfill-ignores-bootstrap-peer.md), [catch-up-over-slow-links](catch-up-over-slow-links.md),
-  [checkpoint-without-proof](checkpoint-without-proof.md), [guest-checkpoint](guest-checkpoint.md), [kill-drops-finished-backfill](kill-drops-finished-backfill.md),
-  [large-block-fast-sync](large-block-fast-sync.md), [long-run-without-heads](long-run-without-heads.md), [ready-before-backfill](ready-before-backfill.md),
-  [retention-drops-recent-entries](retention-drops-recent-entries.md), [retention-ready-before-backfill](retention-ready-before-backfill.md),
-  [retention-wall-clock](retention-wall-clock.md), [segment-scan-for-one-block](segment-scan-for-one-block.md), [upgraded-backfill-stalls](upgraded-backfill-stalls.md)
-- **Backups and audits:** [audit-drops-damaged-tail](audit-drops-damaged-tail.md), [audit-follow-faulty-node](audit-follow-faulty-node.md),
-  [backfill-called-damaged](backfill-called-damaged.md), [backup-conflicting-remedies](backup-conflicting-remedies.md),
-  [backup-in-run-without-heads](backup-in-run-without-heads.md), [backup-of-checkpoint-node](backup-of-checkpoint-node.md),
-  [backup-of-lost-last-file](backup-of-lost-last-file.md), [backup-power-loss](backup-power-loss.md), [backup-reports-success](backup-reports-success.md),
-  [backup-reseals-damaged-tail](backup-reseals-damaged-tail.md), [backup-shrinks](backup-shrinks.md), [backup-without-blocks](backup-without-blocks.md),
-  [interrupted-backup](interrupted-backup.md), [read-error-shortens-backup](read-error-shortens-backup.md),
-  [short-segments-throttle-audit](short-segments-throttle-audit.md), [supplementary-character-in-path](supplementary-character-in-path.md)
+  [open-storage-faults](open-storage-faults.md), [page-repair-leaves-file](page-repair-leaves-file.md), [repair-leaves-temporary-file](repair-leaves-temporary-file.md),
+  [repair-without-head](repair-without-head.md), [restart-forgets-damage](restart-forgets-damage.md), [scrubber-never-wraps](scrubber-never-wraps.md),
+  [segment-lost-while-running](segment-lost-while-running.md), [stored-question-damaged-block](stored-question-damaged-block.md),
+  [truncated-active-segment](truncated-active-segment.md), [unindexed-damage-drops-history](unindexed-damage-drops-history.md)
+- **Checkpoints and backfill:** [backfill-denies-receipt](backfill-denies-receipt.md), [backfill-ignores-bootstrap-peer](backfill-ignores-bootstrap-peer.md),
+  [catch-up-over-slow-links](catch-up-over-slow-links.md), [checkpoint-from-many-peers](checkpoint-from-many-peers.md),
+  [checkpoint-without-proof](checkpoint-without-proof.md), [guest-checkpoint](guest-checkpoint.md), [history-fills-disk](history-fills-disk.md),
+  [kill-drops-finished-backfill](kill-drops-finished-backfill.md), [large-block-fast-sync](large-block-fast-sync.md), [long-run-without-heads](long-run-without-heads.md),
+  [ready-before-backfill](ready-before-backfill.md), [retention-drops-recent-entries](retention-drops-recent-entries.md),
+  [retention-ready-before-backfill](retention-ready-before-backfill.md), [retention-wall-clock](retention-wall-clock.md),
+  [second-checkpoint-crash-loop](second-checkpoint-crash-loop.md), [segment-scan-for-one-block](segment-scan-for-one-block.md),
+  [upgraded-backfill-stalls](upgraded-backfill-stalls.md)
+- **Backups and audits:** [archive-faults](archive-faults.md), [audit-drops-damaged-tail](audit-drops-damaged-tail.md),
+  [audit-follow-faulty-node](audit-follow-faulty-node.md), [backfill-called-damaged](backfill-called-damaged.md),
+  [backup-conflicting-remedies](backup-conflicting-remedies.md), [backup-in-run-without-heads](backup-in-run-without-heads.md),
+  [backup-of-checkpoint-node](backup-of-checkpoint-node.md), [backup-of-lost-last-file](backup-of-lost-last-file.md), [backup-power-loss](backup-power-loss.md),
+  [backup-reports-success](backup-reports-success.md), [backup-reseals-damaged-tail](backup-reseals-damaged-tail.md), [backup-shrinks](backup-shrinks.md),
+  [backup-without-blocks](backup-without-blocks.md), [interrupted-backup](interrupted-backup.md), [overlapping-bucket-backups](overlapping-bucket-backups.md),
+  [read-error-shortens-backup](read-error-shortens-backup.md), [short-segments-throttle-audit](short-segments-throttle-audit.md),
+  [supplementary-character-in-path](supplementary-character-in-path.md), [unmounted-archive](unmounted-archive.md)
 - **Indexes and receipts:** [query-indexes](query-indexes.md), [receipts-on-nodes](receipts-on-nodes.md), [record-index](record-index.md),
-  [value-history](value-history.md)
+  [spread-ballots](spread-ballots.md), [value-history](value-history.md)
 
 ### Reads and tools
 
@@ -297,38 +320,46 @@ Most of these describe a bug and its fix. Those on sheets, ballot sets, late rec
   [contradiction-outlasts-node](contradiction-outlasts-node.md), [corrected-table-times-out](corrected-table-times-out.md),
   [dry-run-on-changing-key](dry-run-on-changing-key.md), [history-mixes-two-states](history-mixes-two-states.md), [keys-mix-two-states](keys-mix-two-states.md),
   [keys-omits-due-value](keys-omits-due-value.md), [keys-split-atomic-proposal](keys-split-atomic-proposal.md), [list-ends-early](list-ends-early.md),
-  [missing-history-denies-outcome](missing-history-denies-outcome.md), [one-node-believed](one-node-believed.md),
+  [missing-history-denies-outcome](missing-history-denies-outcome.md), [old-head-shown-as-current](old-head-shown-as-current.md),
+  [one-node-believed](one-node-believed.md), [one-node-stalls-a-loop](one-node-stalls-a-loop.md),
   [rotated-key-discards-honest-lists](rotated-key-discards-honest-lists.md), [scheduled-tables-time-out](scheduled-tables-time-out.md),
   [scheduled-values](scheduled-values.md), [short-pages](short-pages.md), [stale-value-during-verification](stale-value-during-verification.md),
-  [unconfirmed-lists](unconfirmed-lists.md), [unproved-lists](unproved-lists.md)
-- **Verifiers:** [head-option](head-option.md), [long-epoch-chain](long-epoch-chain.md), [page-lacks-signature-check](page-lacks-signature-check.md),
-  [unrelated-file-verdict](unrelated-file-verdict.md), [verifier-json-bidirectional](verifier-json-bidirectional.md)
-- **Clients:** [client-backlog-drains-slowly](client-backlog-drains-slowly.md), [client-failover-gaps](client-failover-gaps.md), [connection-pool-race](connection-pool-race.md), [operator-commands](operator-commands.md), [refusals-in-a-slow-period](refusals-in-a-slow-period.md),
-  [deadline-waives-confirmation](deadline-waives-confirmation.md), [dispatcher-large-response](dispatcher-large-response.md), [dispatcher-locks](dispatcher-locks.md),
-  [dispatcher-polling](dispatcher-polling.md), [epoch-chain-refetched](epoch-chain-refetched.md), [failover-burst-refused](failover-burst-refused.md),
-  [rate-limited-polling](rate-limited-polling.md), [slow-download](slow-download.md), [stale-idle-connections](stale-idle-connections.md),
-  [stream-transitions](stream-transitions.md)
+  [tally-denies-held-proposal](tally-denies-held-proposal.md), [unconfirmed-lists](unconfirmed-lists.md), [unproved-lists](unproved-lists.md),
+  [wrong-dry-run-forecasts](wrong-dry-run-forecasts.md)
+- **Verifiers:** [genuine-receipt-called-invalid](genuine-receipt-called-invalid.md), [head-option](head-option.md), [long-epoch-chain](long-epoch-chain.md),
+  [page-lacks-signature-check](page-lacks-signature-check.md), [unrelated-file-verdict](unrelated-file-verdict.md),
+  [verifier-json-bidirectional](verifier-json-bidirectional.md)
+- **Clients:** [client-backlog-drains-slowly](client-backlog-drains-slowly.md), [client-failover-gaps](client-failover-gaps.md),
+  [connection-pool-race](connection-pool-race.md), [deadline-waives-confirmation](deadline-waives-confirmation.md),
+  [dispatcher-journal-of-other-ledger](dispatcher-journal-of-other-ledger.md), [dispatcher-large-response](dispatcher-large-response.md),
+  [dispatcher-locks](dispatcher-locks.md), [dispatcher-polling](dispatcher-polling.md), [epoch-chain-refetched](epoch-chain-refetched.md),
+  [failover-burst-refused](failover-burst-refused.md), [operator-commands](operator-commands.md), [rate-limited-polling](rate-limited-polling.md),
+  [refusals-in-a-slow-period](refusals-in-a-slow-period.md), [refusals-without-a-judgment](refusals-without-a-judgment.md), [slow-download](slow-download.md),
+  [stale-idle-connections](stale-idle-connections.md), [stream-transitions](stream-transitions.md)
 - **HTTP API:** [chunks-to-http-1-0](chunks-to-http-1-0.md), [event-streams-exhaust-heap](event-streams-exhaust-heap.md), [events-ignore-period](events-ignore-period.md),
-  [reader-budget](reader-budget.md), [renewed-certificate](renewed-certificate.md), [tls-key-mismatch](tls-key-mismatch.md),
-  [unknown-query-parameters](unknown-query-parameters.md)
+  [long-chain-exhausts-heap](long-chain-exhausts-heap.md), [readable-api-key](readable-api-key.md), [reader-budget](reader-budget.md),
+  [renewed-certificate](renewed-certificate.md), [tls-key-mismatch](tls-key-mismatch.md), [unknown-query-parameters](unknown-query-parameters.md)
 - **Commands:** [damaged-startup-cache](damaged-startup-cache.md), [interrupted-commands](interrupted-commands.md), [locales](locales.md), [mistyped-id](mistyped-id.md),
   [node-of-another-ledger](node-of-another-ledger.md), [paused-node-skips-warning](paused-node-skips-warning.md),
   [repeat-warns-of-cancellation](repeat-warns-of-cancellation.md), [unchecked-arguments](unchecked-arguments.md),
   [unknown-result-without-id](unknown-result-without-id.md), [unsynced-output-files](unsynced-output-files.md), [withdraw-ignores-outcome](withdraw-ignores-outcome.md),
   [withdrawal-reported-unknown](withdrawal-reported-unknown.md)
-- **Proposal files:** [currency-prefix](currency-prefix.md), [ditto-marks](ditto-marks.md), [file-dry-run-fields](file-dry-run-fields.md),
-  [integer-value-and-version](integer-value-and-version.md), [localized-dates](localized-dates.md), [misjudged-spreadsheet-cells](misjudged-spreadsheet-cells.md),
-  [misread-tables](misread-tables.md), [number-with-unit](number-with-unit.md), [partly-invalid-file](partly-invalid-file.md), [proposal-tables](proposal-tables.md),
+- **Proposal files:** [altered-keys-and-json-strings](altered-keys-and-json-strings.md), [currency-prefix](currency-prefix.md), [ditto-marks](ditto-marks.md),
+  [file-dry-run-fields](file-dry-run-fields.md), [integer-value-and-version](integer-value-and-version.md), [localized-dates](localized-dates.md),
+  [misjudged-spreadsheet-cells](misjudged-spreadsheet-cells.md), [misread-tables](misread-tables.md), [number-with-unit](number-with-unit.md),
+  [open-schedule-cancelled](open-schedule-cancelled.md), [partly-invalid-file](partly-invalid-file.md), [proposal-tables](proposal-tables.md),
   [rows-after-a-failure](rows-after-a-failure.md), [split-number-with-unit](split-number-with-unit.md), [split-row-with-empty-cell](split-row-with-empty-cell.md),
   [stray-quote](stray-quote.md)
 - **Explorer:** [browser-verifier](browser-verifier.md), [explorer-banned-weight](explorer-banned-weight.md), [explorer-behind-http-proxy](explorer-behind-http-proxy.md),
   [explorer-cached-fetch-failure](explorer-cached-fetch-failure.md), [explorer-cancelled-atomic](explorer-cancelled-atomic.md),
   [explorer-clipped-schedule](explorer-clipped-schedule.md), [explorer-hidden-stale-notice](explorer-hidden-stale-notice.md),
   [explorer-key-mixes-two-states](explorer-key-mixes-two-states.md), [explorer-lists](explorer-lists.md), [explorer-misaligned-values](explorer-misaligned-values.md),
-  [explorer-proved-reads](explorer-proved-reads.md), [explorer-rounded-chart](explorer-rounded-chart.md), [explorer-spaces-and-escapes](explorer-spaces-and-escapes.md)
+  [explorer-proved-reads](explorer-proved-reads.md), [explorer-rounded-chart](explorer-rounded-chart.md), [explorer-spaces-and-escapes](explorer-spaces-and-escapes.md),
+  [explorer-wrong-answers](explorer-wrong-answers.md)
 - **Monitoring and deployment:** [alerts-for-replayed-events](alerts-for-replayed-events.md), [ballots-alert-after-deadline](ballots-alert-after-deadline.md),
-  [blocked-log](blocked-log.md), [blocked-receiver](blocked-receiver.md), [deployment](deployment.md), [peer-health](peer-health.md), [ready-while-behind](ready-while-behind.md),
-  [ready-without-quorum](ready-without-quorum.md), [shutdown-reports-failure](shutdown-reports-failure.md)
+  [blocked-log](blocked-log.md), [blocked-receiver](blocked-receiver.md), [deployment](deployment.md), [mirror-cycle-stays-ready](mirror-cycle-stays-ready.md),
+  [peer-health](peer-health.md), [ready-while-behind](ready-while-behind.md), [ready-without-quorum](ready-without-quorum.md),
+  [shutdown-reports-failure](shutdown-reports-failure.md), [source-withholds-heads](source-withholds-heads.md)
 - **Tests:** [emulator-jvm-crashes](emulator-jvm-crashes.md), [explorer-test-race](explorer-test-race.md), [failed-segment-sync](failed-segment-sync.md),
   [fast-sync-scenario](fast-sync-scenario.md), [heaviest-paused-under-load](heaviest-paused-under-load.md), [intermittent-tests](intermittent-tests.md),
   [simulated-old-journal](simulated-old-journal.md)
