@@ -265,18 +265,18 @@ Most of these describe a bug and its fix. Those on sheets, ballot sets, late rec
   [unreached-window-votes](unreached-window-votes.md)
 - **Ballots:** [chain-conflict-lost-in-crash](chain-conflict-lost-in-crash.md), [changed-choice-offense](changed-choice-offense.md),
   [damaged-block-hides-changed-choice](damaged-block-hides-changed-choice.md), [damaged-block-stops-comparison](damaged-block-stops-comparison.md),
-  [epochs-drop-held-late-record](epochs-drop-held-late-record.md), [evidence-submit-reports-other-entry](evidence-submit-reports-other-entry.md),
-  [excused-evidence-displaces-proof](excused-evidence-displaces-proof.md), [expired-ballots](expired-ballots.md),
-  [expired-double-ballot-in-block](expired-double-ballot-in-block.md), [exported-offense-names-nobody](exported-offense-names-nobody.md),
-  [fence-hides-offense](fence-hides-offense.md), [kill-erases-double-ballot](kill-erases-double-ballot.md),
-  [late-conflict-with-recorded-ballot](late-conflict-with-recorded-ballot.md), [late-record-before-opening](late-record-before-opening.md),
-  [late-record-id-prefix](late-record-id-prefix.md), [late-vote-accuses-rejoined-node](late-vote-accuses-rejoined-node.md),
-  [missing-history-hides-late-record](missing-history-hides-late-record.md), [old-epochs-hide-ballot](old-epochs-hide-ballot.md),
-  [overdue-ballots-hide-offense](overdue-ballots-hide-offense.md), [padding-hides-ballot](padding-hides-ballot.md), [pause-delays-offense](pause-delays-offense.md),
-  [rejoin-excuses-changed-choice](rejoin-excuses-changed-choice.md), [replay-drops-double-ballot](replay-drops-double-ballot.md),
-  [restart-hides-conflicting-ballot](restart-hides-conflicting-ballot.md), [restored-node-accused](restored-node-accused.md),
-  [restored-votes-look-late](restored-votes-look-late.md), [sigterm-drops-closed-epoch-ballot](sigterm-drops-closed-epoch-ballot.md),
-  [unrecorded-changed-choice](unrecorded-changed-choice.md)
+  [epochs-drop-held-late-record](epochs-drop-held-late-record.md), [escalated-aggregate-stops-nodes](escalated-aggregate-stops-nodes.md),
+  [evidence-submit-reports-other-entry](evidence-submit-reports-other-entry.md), [excused-evidence-displaces-proof](excused-evidence-displaces-proof.md),
+  [expired-ballots](expired-ballots.md), [expired-double-ballot-in-block](expired-double-ballot-in-block.md),
+  [exported-offense-names-nobody](exported-offense-names-nobody.md), [fence-hides-offense](fence-hides-offense.md),
+  [kill-erases-double-ballot](kill-erases-double-ballot.md), [late-conflict-with-recorded-ballot](late-conflict-with-recorded-ballot.md),
+  [late-record-before-opening](late-record-before-opening.md), [late-record-id-prefix](late-record-id-prefix.md),
+  [late-vote-accuses-rejoined-node](late-vote-accuses-rejoined-node.md), [missing-history-hides-late-record](missing-history-hides-late-record.md),
+  [old-epochs-hide-ballot](old-epochs-hide-ballot.md), [overdue-ballots-hide-offense](overdue-ballots-hide-offense.md), [padding-hides-ballot](padding-hides-ballot.md),
+  [pause-delays-offense](pause-delays-offense.md), [rejoin-excuses-changed-choice](rejoin-excuses-changed-choice.md),
+  [replay-drops-double-ballot](replay-drops-double-ballot.md), [restart-hides-conflicting-ballot](restart-hides-conflicting-ballot.md),
+  [restored-node-accused](restored-node-accused.md), [restored-votes-look-late](restored-votes-look-late.md),
+  [sigterm-drops-closed-epoch-ballot](sigterm-drops-closed-epoch-ballot.md), [unrecorded-changed-choice](unrecorded-changed-choice.md)
 - **Held signatures:** [claim-archive-attempt](claim-archive-attempt.md), [claim-checkpoint-clock-origin](claim-checkpoint-clock-origin.md),
   [claims-without-total-limit](claims-without-total-limit.md), [forged-sets-fill-budgets](forged-sets-fill-budgets.md), [later-claims-burst](later-claims-burst.md),
   [oversized-claim-log](oversized-claim-log.md)

@@ -21,7 +21,6 @@ import coop.cirrane.core.block.SignedBlock;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.range.RangeRecord;
-import coop.cirrane.core.range.VoterAttestation;
 import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.Views;
 import coop.cirrane.crypto.SignatureScheme;
@@ -132,13 +131,11 @@ public final class InputPipeline {
       input.proposals().forEach(signed -> mempool.proposals.markProposal(senderIndex, signed));
       return true;
     }
-    RangeRecord record = input.records().getFirst();
-    boolean isSingle = record.attestation() instanceof VoterAttestation.Single;
-    if (isSingle && mempool.isAccepting()) {
-      records.addEscalatedRecord(senderIndex, new SubmittedRecord(record));
+    if (mempool.isAccepting()) {
+      records.addEscalatedRecord(senderIndex, new SubmittedRecord(input.records().getFirst()));
       onWork.run();
     }
-    return isSingle;
+    return true;
   }
 
   /**

@@ -1,5 +1,7 @@
 package coop.cirrane.consensus.protocol;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
@@ -9,6 +11,7 @@ import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.core.range.Fence;
 import coop.cirrane.core.range.RangeRecord;
+import coop.cirrane.core.range.VoterAttestation;
 import java.util.List;
 
 /**
@@ -33,6 +36,9 @@ public record Inputs(
     evidence = List.copyOf(evidence);
     fences = List.copyOf(fences);
     records = List.copyOf(records);
+    checkArgument(
+        records.stream().allMatch(each -> each.attestation() instanceof VoterAttestation.Single),
+        "records must have one signer, got an aggregate");
   }
 
   public static Inputs ofProposals(List<SignedProposal> proposals) {

@@ -27,6 +27,7 @@ import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.codec.Encodable;
 import coop.cirrane.core.codec.RandomValues;
 import coop.cirrane.core.epoch.EpochId;
+import coop.cirrane.core.epoch.NodeSet;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.range.Anchor;
 import coop.cirrane.core.range.RandomRanges;
@@ -36,12 +37,14 @@ import coop.cirrane.core.vote.Certificate;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.crypto.BlsSignature;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -96,6 +99,27 @@ class MessageCodecTest {
         new Certificates(0, Collections.nCopies(Message.MAX_CERTIFICATE_COUNT + 1, certificate))
             .encode();
     assertThrows(DecodingException.class, () -> ByteReader.decode(bytes, Message::read));
+  }
+
+  @Test
+  void refusesAnEscalationOfAnAggregate() {
+    RandomValues values = new RandomValues(new Random(1));
+    RangeRecord record =
+        new RangeRecord(
+            new Anchor(1, values.nextDigest()),
+            new RandomRanges(values.random()).nextChoices(),
+            new VoterAttestation.Aggregate(
+                NodeSet.of(4, IntStream.of(3)),
+                BlsSignature.fromBytes(values.nextBytes(BlsSignature.COMPRESSED_LENGTH))));
+    // The last byte of an empty escalation is its count of records.
+    byte[] empty = new Message.InputEscalation(0, Inputs.NONE).encode();
+    Encodable escalation =
+        writer ->
+            writer.writeFixed(Arrays.copyOf(empty, empty.length - 1)).writeList(List.of(record));
+    DecodingException error =
+        assertThrows(
+            DecodingException.class, () -> ByteReader.decode(escalation.encode(), Message::read));
+    assertEquals("records must have one signer, got an aggregate", error.getMessage());
   }
 
   private static <T extends Encodable> void assertCodec(
