@@ -180,8 +180,9 @@ Most of these describe a bug and its fix. Those on sheets, ballot sets, late rec
   [disconnected-leader-keeps-windows](disconnected-leader-keeps-windows.md), [false-objections](false-objections.md),
   [heavy-node-without-honest-source](heavy-node-without-honest-source.md), [idle-nullify-votes](idle-nullify-votes.md), [ignored-branch](ignored-branch.md),
   [light-nodes-down](light-nodes-down.md), [long-schedules-exhaust-heap](long-schedules-exhaust-heap.md), [many-weight-changes](many-weight-changes.md),
-  [notarized-blocks-without-finalization](notarized-blocks-without-finalization.md), [slow-links](slow-links.md), [slow-node-misses-leaders](slow-node-misses-leaders.md),
-  [stalled-views](stalled-views.md), [starved-tick-hides-cpu-shortage](starved-tick-hides-cpu-shortage.md), [timeout-cap-stops-chain](timeout-cap-stops-chain.md)
+  [mass-expiry-stalls-commit](mass-expiry-stalls-commit.md), [notarized-blocks-without-finalization](notarized-blocks-without-finalization.md),
+  [slow-links](slow-links.md), [slow-node-misses-leaders](slow-node-misses-leaders.md), [stalled-views](stalled-views.md),
+  [starved-tick-hides-cpu-shortage](starved-tick-hides-cpu-shortage.md), [timeout-cap-stops-chain](timeout-cap-stops-chain.md), [uncharged-costs](uncharged-costs.md)
 - **Clocks:** [future-block-time](future-block-time.md), [slow-clock-rollback](slow-clock-rollback.md), [slow-clock-stale-value](slow-clock-stale-value.md),
   [slow-link-hides-wrong-clock](slow-link-hides-wrong-clock.md), [unprobed-clock](unprobed-clock.md), [wrong-clock-selects-answers](wrong-clock-selects-answers.md)
 - **Restarts:** [copied-journal-blocks-fence](copied-journal-blocks-fence.md), [recovering-node-never-prunes](recovering-node-never-prunes.md),
