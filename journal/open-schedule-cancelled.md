@@ -18,6 +18,11 @@ block another's key. A repeated `submit` accepts what is open or decided.
 
 **Cost.** One more compared read, beside that of the schedules, for at most 7 s. Without an answer the command warns and submits, since a submission needs no quorum.
 
+**A regression.** A model-run test then paused one of three listed nodes. Every `propose` awaited it for 3.5 s, and one with a deadline of 3 s was refused. The check now shares
+the limit of the warnings, a quarter of the time to the first deadline. Its first attempt has 1 s, and so awaits a silent node for 0.5 s; only a failed attempt is repeated with the rest.
+It has a client of its own, so that a slow node which it gives up is still awaited for a refusal. A faulty node can hide a rival if every honest one takes over 0.5 s.
+`OpenSchedulesTest.aSilentNodeCostsNeitherTheCheckNorAShortDeadline` covers it.
+
 **What remains.** A proposal that a node has received and no block has opened is not seen, and the API and the Java client do not check.
 
 **Test.** `OpenSchedulesTest`, whose four cases of the order failed before.

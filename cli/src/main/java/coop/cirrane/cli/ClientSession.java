@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClientSession implements AutoCloseable {
   private final ClientContext context;
   private final CirraneClient client;
+  private final List<URI> nodeUrls;
   private final Duration timeout;
   private final Supplier<Duration> remainingTime;
 
@@ -50,7 +51,7 @@ public final class ClientSession implements AutoCloseable {
 
   public ClientSession(ConnectionOptions options, boolean allowsStale, ReceiptVerifier verifier) {
     Freshness freshness = options.getFreshness(allowsStale);
-    List<URI> nodeUrls = options.getNodeUrls();
+    nodeUrls = options.getNodeUrls();
     timeout = options.getTimeout();
 
     context =
@@ -66,6 +67,11 @@ public final class ClientSession implements AutoCloseable {
 
   public CirraneClient getClient() {
     return client;
+  }
+
+  /** Returns a second client, which the caller closes. Its timeouts do not affect the first one. */
+  public CirraneClient createClient() {
+    return new CirraneClient(context, nodeUrls);
   }
 
   /** Returns a client without failover, which the caller closes. */

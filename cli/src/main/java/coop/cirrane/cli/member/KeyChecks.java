@@ -16,7 +16,7 @@ final class KeyChecks {
 
   /** How spreadsheets and data frames write an ID that they have taken for a number. */
   private static final Pattern CONVERTED_NUMBER =
-      Pattern.compile("[1-9]([.,][0-9]+)?[eE]\\+[0-9]{2,3}|[0-9]{6,}[.,]0+");
+      Pattern.compile("[1-9](([.,][0-9]+)?[eE]\\+|[.,][0-9]+[eE])[0-9]{2,3}|[0-9]{6,}[.,]0+");
 
   /** A spreadsheet keeps 15 digits of a number, and writes zeros for the others. */
   private static final Pattern LONG_NUMBER = Pattern.compile("[1-9][0-9]{15,}");
@@ -55,6 +55,17 @@ final class KeyChecks {
         REMEDY);
   }
 
+  /** Checks a key that no file holds. */
+  static void checkSingleKey(String key) {
+    checkKey(key);
+    checkArgument(!TRUNCATED_NUMBER.matcher(key).matches(), "%s", describeTruncation(key));
+  }
+
+  private static String describeTruncation(String key) {
+    return "key \"%s\" has only zeros after its 15th digit, as a spreadsheet leaves a long number; format its column as text and %s"
+        .formatted(key, REMEDY);
+  }
+
   /** One long ID that ends in another digit shows that the file's IDs are whole. */
   static void checkLongNumbers(Path file, List<Row<ProposalDraft>> rows) {
     List<Row<String>> longKeys =
@@ -65,9 +76,11 @@ final class KeyChecks {
     if (!longKeys.isEmpty()
         && longKeys.stream().allMatch(row -> TRUNCATED_NUMBER.matcher(row.value()).matches())) {
       throw new IllegalArgumentException(
-          "%s, line %d: key \"%s\" has only zeros after its 15th digit, as a spreadsheet leaves a long number; format its column as text and %s"
+          "%s, line %d: %s"
               .formatted(
-                  file, longKeys.getFirst().lineNumber(), longKeys.getFirst().value(), REMEDY));
+                  file,
+                  longKeys.getFirst().lineNumber(),
+                  describeTruncation(longKeys.getFirst().value())));
     }
   }
 }

@@ -10,6 +10,7 @@ import com.google.common.collect.ListMultimap;
 import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.Output;
 import coop.cirrane.cli.Times;
+import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.EntryQuery;
 import coop.cirrane.client.HeightReader;
 import coop.cirrane.core.api.ApiException;
@@ -34,27 +35,42 @@ import java.util.stream.Collectors;
  * an open proposal of its key. Versions follow the order of the outcomes, which the voters choose.
  */
 final class OpenSchedules {
-  /** It exceeds the 5 s for which an answer waits for a paused node. */
-  private static final Duration MAX_LOOKUP_TIME = Duration.ofSeconds(7);
+  /** A silent node is awaited for half of it. If no node answers in it, the read is repeated. */
+  private static final Duration FIRST_ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
 
   private record Rival(Digest proposalId, Proposal proposal, KeyChange change) {}
 
-  private final ClientSession session;
   private final List<Proposal> proposals;
+
+  /** The session's own client must still await a node that misses the short timeout. */
+  private final CirraneClient client;
+
+  private final Supplier<Duration> getTimeout;
   private final CompletableFuture<ListMultimap<KeySchedule.Key, Rival>> lookup;
 
   /** Starts to read the open proposals, so that this overlaps with the other checks. */
   OpenSchedules(ClientSession session, List<Proposal> proposals) {
-    this.session = session;
     this.proposals = proposals;
-    Supplier<Duration> getTimeout =
-        session.startCountdown(
-            Comparators.min(MAX_LOOKUP_TIME, session.getRemainingTime().dividedBy(2)));
+    client = session.createClient();
+    getTimeout = SubmissionWarnings.startCountdown(session, proposals);
+    Supplier<Duration> lookupTime = session.startCountdown(getTimeout.get());
     lookup =
-        CompletableFuture.supplyAsync(() -> fetchRivals(getTimeout), Thread::startVirtualThread);
+        CompletableFuture.supplyAsync(
+            () -> fetchRivalsTwice(lookupTime), Thread::startVirtualThread);
   }
 
-  private ListMultimap<KeySchedule.Key, Rival> fetchRivals(Supplier<Duration> getTimeout) {
+  private ListMultimap<KeySchedule.Key, Rival> fetchRivalsTwice(Supplier<Duration> lookupTime) {
+    try {
+      return fetchRivals(() -> Comparators.min(FIRST_ATTEMPT_TIMEOUT, lookupTime.get()));
+    } catch (ApiException e) {
+      if (!lookupTime.get().isPositive()) {
+        throw e;
+      }
+      return fetchRivals(lookupTime);
+    }
+  }
+
+  private ListMultimap<KeySchedule.Key, Rival> fetchRivals(Supplier<Duration> getPageTimeout) {
     ListMultimap<KeySchedule.Key, Rival> rivals = ArrayListMultimap.create();
     Set<KeySchedule.Key> keys = Set.copyOf(Schedules.listKeys(proposals));
     if (keys.isEmpty()) {
@@ -76,12 +92,12 @@ final class OpenSchedules {
           query.withKeyPrefix(
               keys.stream().map(KeySchedule.Key::key).reduce(first.key(), Strings::commonPrefix));
     }
-    HeightReader reader = session.getClient().createReader();
+    HeightReader reader = client.createReader();
     for (Long cursor = 0L; cursor != null; ) {
       OpenProposalList page =
           ClientSession.await(
               reader.listOpenProposals(
-                  query.withRange(cursor, query.pageSize()), getTimeout.get()));
+                  query.withRange(cursor, query.pageSize()), getPageTimeout.get()));
       for (OpenProposalList.Item item : page.proposals()) {
         Proposal open = item.proposal().proposal();
         open.changes().stream()
@@ -101,7 +117,7 @@ final class OpenSchedules {
    * mayBeRepeated}, it accepts the proposals that are open or have an outcome.
    */
   void checkOrder(boolean mayBeRepeated, Output output) {
-    try {
+    try (client) {
       ListMultimap<KeySchedule.Key, Rival> rivalsByKey = ClientSession.await(lookup);
       if (rivalsByKey.isEmpty()) {
         return;
@@ -135,7 +151,7 @@ final class OpenSchedules {
 
   private boolean hasOutcome(Proposal proposal) {
     try {
-      var _ = session.call((client, timeout) -> client.getReceipt(proposal.computeId(), timeout));
+      var _ = ClientSession.await(client.getReceipt(proposal.computeId(), getTimeout.get()));
       return true;
     } catch (ApiException e) {
       if (e.getError().code() != ErrorCode.NOT_FOUND) {
@@ -148,7 +164,7 @@ final class OpenSchedules {
   private void checkChange(Proposal proposal, int changeIndex, List<Rival> rivals, Output output) {
     KeyChange change = proposal.changes().get(changeIndex);
     long currentVersion =
-        ClientSession.await(session.previewProposal(proposal, session.getRemainingTime()))
+        ClientSession.await(client.previewProposal(proposal, getTimeout.get()))
             .getVersion(changeIndex);
     long lastVersion = currentVersion + rivals.size();
     // A rival that expects this version or a lower one cannot pass after this proposal.

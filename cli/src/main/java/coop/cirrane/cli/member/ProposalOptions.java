@@ -143,7 +143,7 @@ final class ProposalOptions {
       throw new IllegalArgumentException("give --type, --key and --value, or --file");
     }
     if (!isLiteral) {
-      KeyChecks.checkKey(key);
+      KeyChecks.checkSingleKey(key);
     }
     KeyChange change = new KeyChange(factory.getTypeName(type), key, value, version);
     return factory.createProposals(

@@ -173,8 +173,7 @@ final class SubmissionWarnings {
    * proposal, and all checks together get half of that, but at most a quarter of the time to the
    * first deadline that lies ahead.
    */
-  private static Supplier<Duration> startCountdown(
-      ClientSession session, List<Proposal> proposals) {
+  static Supplier<Duration> startCountdown(ClientSession session, List<Proposal> proposals) {
     Duration timePerProposal = session.getRemainingTime().dividedBy(2);
     Duration requestTimeout = Comparators.min(MAX_REQUEST_TIME, timePerProposal);
     long nowMs = System.currentTimeMillis();

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Streams;
+import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.cli.CommandResult;
 import coop.cirrane.node.TestSupport;
 import coop.cirrane.node.api.ApiCluster;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -98,6 +100,41 @@ class OpenSchedulesTest {
 
     waitUntilOpen(propose("open-c", APRIL, "--expected-version", 0));
     propose("open-c", JULY).assertExitCode(0);
+  }
+
+  @Test
+  void aSilentNodeCostsNeitherTheCheckNorAShortDeadline() throws IOException {
+    waitUntilOpen(propose("open-f", APRIL));
+    try (FaultyNode silent = new FaultyNode(cluster)) {
+      silent.setFault(FaultyNode.Fault.STALL);
+      String urls = cluster.getUrl(0) + "," + cluster.getUrl(1) + "," + silent.getUrl();
+      List<Object> command =
+          List.of(
+              "propose",
+              "--no-wait",
+              "--genesis",
+              cluster.getGenesisFile(),
+              "--node",
+              urls,
+              "--timeout",
+              "90s");
+      CommandResult.runCommand(command, listOptions("open-f", JULY)).assertBadInput("is open");
+    }
+    CountDownLatch resumed = new CountDownLatch(1);
+    try (FaultyNode slow = new FaultyNode(cluster)) {
+      slow.editAnswers("/v1/proposals/open", _ -> Uninterruptibles.awaitUninterruptibly(resumed));
+      try {
+        CommandResult result =
+            CommandResult.runCommand(
+                List.of("propose", "--no-wait", "--deadline", "6900ms", "--timeout", "90s"),
+                List.of("--genesis", cluster.getGenesisFile(), "--node", slow.getUrl()),
+                listOptions("short", ""));
+        result.assertExitCode(0);
+        assertTrue(result.stderr().contains("no check for open proposals"), result.stderr());
+      } finally {
+        resumed.countDown();
+      }
+    }
   }
 
   @Test

@@ -76,7 +76,16 @@ class ProposalFileTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"peak ", " peak", "peak\t", "8.71686E+17", "#N/A"})
+  @ValueSource(
+      strings = {
+        "peak ",
+        " peak",
+        "peak\t",
+        "8.71686E+17",
+        "8.71686E17",
+        "871686000012345000",
+        "#N/A"
+      })
   void refusesAnAlteredKeyInJsonAndAsAnOption(String key) throws IOException {
     signObject(key, "summer").assertBadInput("line 1: key");
     CommandResult.runCommand(
