@@ -13,5 +13,7 @@
 
 Refusing a forecast would break `value --at` for scheduled prices. A receipt route for a given height would need that block's finalization, which a node need not have.
 
+A model-run test of the fix found that the new route's 404 at a node of an earlier release became exit code 1. The client then builds the receipt from the genesis as before, or else exits with 3.
+
 **What remains.** A receipt of rules versions 1 to 3, or a page, whose transitions start after the genesis is still invalid rather than unjudged, as published vectors say.
 verify.js gives no verdict above 8 million JSON values, and `--output` does not check that.

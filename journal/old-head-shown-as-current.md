@@ -14,7 +14,7 @@ A period that ended after the head's time was taken to end at the ledger's end.
 
 The rejected options were not built. A period that has ended needs a head from its end on: the default of 30 s alone still lost the decisions of the last 25 s.
 The client asks for that head by lowering `max_age_ms`. A period that has not ended prints `period_complete: false`. `audit` and `export` got `--max-age`.
-A full page of an unfiltered list is final, so it still needs no head and no quorum.
+The first version missed `history --until`, which a model-run test of the fix found. A full page of an unfiltered list is final, so it still needs no head and no quorum.
 
 **Cost.** A read of an idle ledger whose head is over 15 s old waits for an empty block, and a running `watch` causes one every 15 s. A period that has just ended can wait 5 s for one.
 While the ledger's time is ahead, or an upgrade waits, these commands need a larger `--max-age`, as `value` did before. So does `propose` of governance rows or of a type that the genesis lacks.

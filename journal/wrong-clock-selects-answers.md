@@ -11,4 +11,7 @@
 A mirror could select by block time alone, but one whose clock is behind would then never ask an idle ledger for the block that passes an effective time.
 A sample advances by the monotonic clock, so a step shows before the next one. The round trip counts in the mirror's favor.
 
+The first version took the median of the sources that had sent a time, so one liar beside sources of an earlier release set it, even after it had stopped. A model-run test of the fix found that.
+Each answering source counts now, with 0 if it sends no time (`oneSourceSetsNoClockOffsetBesideOneThatReportsNoTime`).
+
 **Cost.** A mirror whose clock is over 2 s off is not ready. One that has never reached a source, or only sources of earlier releases, cannot check its clock.

@@ -51,10 +51,14 @@ public final class Provenances {
    */
   @CanIgnoreReturnValue
   public ObjectNode addFields(ObjectNode report, TimeRange period) {
-    if (combined != null && period.untilMs() != Long.MAX_VALUE) {
-      report.put("period_complete", combined.headTimeMs() >= period.untilMs());
-    }
-    return addFields(report);
+    return addFields(combined == null ? report : addPeriod(report, period, combined.headTimeMs()));
+  }
+
+  /** Says whether a bounded {@code period} has ended at {@code headTimeMs}. */
+  public static ObjectNode addPeriod(ObjectNode report, TimeRange period, long headTimeMs) {
+    return period.untilMs() == Long.MAX_VALUE
+        ? report
+        : report.put("period_complete", headTimeMs >= period.untilMs());
   }
 
   /** Says on stderr that the period can get more entries, if it can. */

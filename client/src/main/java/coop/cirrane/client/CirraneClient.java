@@ -261,6 +261,32 @@ public final class CirraneClient implements AutoCloseable {
         receipt instanceof RangeReceipt && receipt.getFirstEpoch() >= trustedEpoch
             ? Math.min(trustedEpoch, header.epoch())
             : 0;
+    // A node of an earlier release lacks the route for pinned snapshots.
+    return moveReceipt(receipt, head, firstEpoch, timeout)
+        .exceptionallyCompose(
+            failure ->
+                firstEpoch > 0
+                        && Throwables.getRootCause(failure) instanceof ApiException error
+                        && error.getError().code() == ErrorCode.NOT_FOUND
+                    ? moveReceipt(receipt, head, 0, timeout)
+                        .exceptionallyCompose(CirraneClient::explainMissingSnapshots)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private static CompletableFuture<VerifiedReceipt> explainMissingSnapshots(Throwable failure) {
+    return CompletableFuture.failedFuture(
+        Throwables.getRootCause(failure) instanceof IllegalArgumentException cause
+            ? new ApiException(
+                ErrorCode.UNAVAILABLE,
+                "no node serves /v1/proofs/header, which this receipt needs; ask an upgraded node: "
+                    + cause.getMessage())
+            : failure);
+  }
+
+  /** Returns the receipt against {@code head}, with the transitions from {@code firstEpoch}. */
+  private CompletableFuture<VerifiedReceipt> moveReceipt(
+      Receipt receipt, Head head, long firstEpoch, Duration timeout) {
+    BlockHeader header = head.header();
     return getTransitions(firstEpoch, header.epoch(), timeout)
         .thenComposeAsync(
             transitions -> {

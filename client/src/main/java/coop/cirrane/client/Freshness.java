@@ -77,17 +77,16 @@ public record Freshness(Optional<Duration> maxAge, boolean allowsStale) {
   /** Like {@link #checkResponse(HeadResponse)}, for a result of {@link #getMinHeadTimeMs}. */
   HeadResponse checkResponse(HeadResponse response, long minTimeMs) {
     Head head = checkResponse(response).head();
-    long timeMs = head == null ? 0 : head.header().timestampMs();
+    checkPeriodEnd(head == null ? 0 : head.header().timestampMs(), minTimeMs);
+    return response;
+  }
+
+  static void checkPeriodEnd(long timeMs, long minTimeMs) {
     check(
         timeMs >= minTimeMs,
         "the head's time %s precedes the end %s of the period, so it can lack entries of the period",
         Instant.ofEpochMilli(timeMs),
         Instant.ofEpochMilli(minTimeMs));
-    return response;
-  }
-
-  RequestTarget addParameters(RequestTarget target) {
-    return addParameters(target, 0);
   }
 
   /** Makes an idle ledger add a block if its head precedes {@code minTimeMs}. */

@@ -115,6 +115,7 @@ public final class ValueReads {
     ValueKey valueKey = new ValueKey(type, key);
     int pageSize = keepsProofs ? ValueQuery.MAX_LIMIT : range.getPageSize();
     Call call = new Call(ReadRequest.Kind.HISTORY, type, key, OptionalLong.empty(), timeout);
+    call.minHeadTimeMs = call.freshness.getMinHeadTimeMs(range.period());
     return call.start(
         ValueReader.createHistoryQuery(valueKey, pageSize),
         attempt -> {
@@ -222,6 +223,9 @@ public final class ValueReads {
     private final ReadRequest request;
     private final Supplier<Duration> remainingTime;
 
+    /** Set before the first request; see {@link Freshness#getMinHeadTimeMs}. */
+    private long minHeadTimeMs;
+
     Call(
         ReadRequest.Kind kind,
         @Nullable String type,
@@ -239,7 +243,8 @@ public final class ValueReads {
     }
 
     RequestTarget completeTarget(RequestTarget target) {
-      return freshness.addParameters(target.add("known_epoch", context.getKnownEpoch()));
+      return freshness.addParameters(
+          target.add("known_epoch", context.getKnownEpoch()), minHeadTimeMs);
     }
 
     <T> CompletableFuture<ProvedRead<T>> start(ValueQuery firstQuery, Function<Attempt, T> read) {
@@ -299,6 +304,7 @@ public final class ValueReads {
           head.header().ledgerSize(),
           minLedgerSize);
       freshness.checkHead(head.header());
+      Freshness.checkPeriodEnd(head.header().timestampMs(), minHeadTimeMs);
       return proofs;
     }
 

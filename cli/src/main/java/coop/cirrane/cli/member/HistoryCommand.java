@@ -5,6 +5,7 @@ import coop.cirrane.cli.ClientSession;
 import coop.cirrane.cli.ConnectionOptions;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
+import coop.cirrane.cli.Provenances;
 import coop.cirrane.cli.proof.ValueFormat;
 import coop.cirrane.client.HistoryRange;
 import coop.cirrane.client.ProvedRead;
@@ -49,7 +50,13 @@ public final class HistoryCommand implements Callable<Integer> {
               .set(
                   "entries",
                   ValueFormat.listVersions(new ValueKey(keyOptions.type, keyOptions.key), items));
-      output.printResult(readOptions.addProof(result.put("next_from", nextIndex), read.head()));
+      output.printResult(
+          readOptions.addProof(
+              Provenances.addPeriod(
+                  result.put("next_from", nextIndex),
+                  range.period(),
+                  read.head().header().timestampMs()),
+              read.head()));
       return ExitCode.SUCCESS;
     }
   }

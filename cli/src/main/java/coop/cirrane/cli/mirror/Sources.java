@@ -166,14 +166,19 @@ final class Sources implements AutoCloseable {
         .min(Comparator.naturalOrder());
   }
 
-  /** Returns the median of how far {@code wallTimeMs} is ahead of the sources' clocks, or 0. */
+  /**
+   * Returns the median of how far {@code wallTimeMs} is ahead of the clocks of the answering
+   * sources, or else of all. One that reports no time counts as 0, so that a minority sets nothing.
+   */
   long computeClockOffsetMs(long wallTimeMs) {
+    List<Source> answering = sources.stream().filter(Source::isAnswering).toList();
     List<Long> offsetsMs =
-        sources.stream()
-            .flatMap(source -> source.findClockOffsetMs(wallTimeMs).stream())
-            .sorted(Comparator.comparingLong(Math::abs))
-            .toList();
-    return offsetsMs.isEmpty() ? 0 : offsetsMs.get((offsetsMs.size() - 1) / 2);
+        (answering.isEmpty() ? sources : answering)
+            .stream()
+                .map(source -> source.findClockOffsetMs(wallTimeMs).orElse(0L))
+                .sorted(Comparator.comparingLong(Math::abs))
+                .toList();
+    return offsetsMs.get((offsetsMs.size() - 1) / 2);
   }
 
   boolean isAnyAnswering() {

@@ -70,6 +70,7 @@ final class FaultyNode implements AutoCloseable {
   private volatile Predicate<String> isRateLimited = _ -> false;
   private final Map<String, Supplier<ErrorCode>> refusalsByPath = new ConcurrentHashMap<>();
   private volatile Runnable beforeRequest = () -> {};
+  private volatile String missingPath = "";
   private volatile int slowByteCount;
   private volatile boolean isHeadUnavailable;
   private volatile Fault fault = Fault.NONE;
@@ -106,6 +107,11 @@ final class FaultyNode implements AutoCloseable {
     editsByPath.clear();
     isHeadUnavailable = false;
     beforeRequest = () -> {};
+  }
+
+  /** Lacks the route {@code path}, as a node of an earlier release does. */
+  void removeRoute(String path) {
+    missingPath = path;
   }
 
   /** Refuses the head, as a node without a quorum does. */
@@ -175,6 +181,9 @@ final class FaultyNode implements AutoCloseable {
       receiptRequestCount.incrementAndGet();
     }
     beforeRequest.run();
+    if (exchange.getRequestURI().getPath().equals(missingPath)) {
+      return createRefusal(ErrorCode.NOT_FOUND);
+    }
     if (isHeadUnavailable && target.startsWith("/v1/head")) {
       return createRefusal(ErrorCode.UNAVAILABLE);
     }

@@ -156,6 +156,7 @@ class ReceiptCommandsTest {
 
   @Test
   void provesBallotsOfEarlierEpochsAgainstAGivenHeadFromATrustedOne() throws IOException {
+    String earlyId = propose("dispatch_rule", "early", 1);
     String proposalId = propose("dispatch_rule", "open-season", 1, "--no-wait");
     for (int nodeIndex : List.of(0, 2)) {
       advanceEpochs(11 + nodeIndex, 1);
@@ -176,6 +177,17 @@ class ReceiptCommandsTest {
     assertEquals(HeadFiles.read(headFile).head(), receipt.head());
     assertEquals(List.of(), receipt.transitions());
     run(List.of("verify", directory.resolve("receipt.json")), options).assertExitCode(0);
+
+    try (FaultyNode earlierRelease = new FaultyNode(cluster)) {
+      earlierRelease.removeRoute("/v1/proofs/header");
+      for (String id : List.of(earlyId, proposalId)) {
+        CommandResult.runCommand(
+                List.of("receipt", id, "--timeout=90s", "--node=" + earlierRelease.getUrl()),
+                "--genesis=" + cluster.getGenesisFile(),
+                List.of(options))
+            .assertExitCode(id.equals(earlyId) ? 0 : 3);
+      }
+    }
   }
 
   @Test

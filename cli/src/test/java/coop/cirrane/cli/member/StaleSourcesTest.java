@@ -232,6 +232,8 @@ class StaleSourcesTest {
     List<Read> reads =
         List.of(
             new Read("report --from=2020-01-01 --to=" + periodEnd, "\"decision_count\":3"),
+            new Read(
+                "history --type=dispatch_rule --key=price --until=" + periodEnd, "\"value\":\"2\""),
             new Read("list --until=" + periodEnd, "weight_change"),
             new Read(
                 "export --format=csv --output=FILE --until=" + periodEnd, "\"entry_count\":4"));

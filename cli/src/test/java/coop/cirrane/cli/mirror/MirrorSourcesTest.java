@@ -261,6 +261,24 @@ class MirrorSourcesTest {
   }
 
   @Test
+  void oneSourceSetsNoClockOffsetBesideOneThatReportsNoTime() throws IOException {
+    EngineChain chain = createBranch(1, false);
+    StubSource liar = startSource(chain, Behavior.HONEST);
+    liar.health = Map.of("phase", "ready", "time_ms", System.currentTimeMillis() - 86_400_000);
+    Sources sources =
+        resources.add(
+            new Sources(
+                List.of(liar.getUrl(), startSource(chain, Behavior.HONEST).getUrl()),
+                network.genesis(),
+                null));
+    TestSupport.waitUntil(
+        "both have reported",
+        () -> sources.getAll().stream().allMatch(each -> each.findConfirmationAge().isPresent()));
+
+    assertEquals(0, sources.computeClockOffsetMs(System.currentTimeMillis()));
+  }
+
+  @Test
   void isCurrentOnlyByARecentConfirmationOfANode() throws IOException {
     StubSource upstreamMirror = startSource(createBranch(1, false), Behavior.HONEST);
     upstreamMirror.health = Map.of("phase", "mirroring", "confirmation_age_ms", 3_000);
