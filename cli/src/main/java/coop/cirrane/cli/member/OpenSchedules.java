@@ -133,16 +133,25 @@ final class OpenSchedules {
                   .toList();
           if (rivals.stream()
                   .anyMatch(rival -> isScheduled(proposal) || isScheduled(rival.proposal))
-              && !openIds.contains(proposal.computeId())
-              && !(mayBeRepeated && hasOutcome(proposal))) {
-            checkChange(proposal, index, rivals, output);
+              && !openIds.contains(proposal.computeId())) {
+            try {
+              if (!mayBeRepeated || !hasOutcome(proposal)) {
+                checkChange(proposal, index, rivals, output);
+              }
+            } catch (ApiException e) {
+              printFailure(e, output);
+            }
           }
         }
       }
     } catch (ApiException e) {
-      output.printProgress(
-          "warning: no check for open proposals of the same key: " + e.getMessage());
+      printFailure(e, output);
     }
+  }
+
+  private static void printFailure(ApiException failure, Output output) {
+    output.printProgress(
+        "warning: no check for open proposals of the same key: " + failure.getMessage());
   }
 
   private static boolean isScheduled(Proposal proposal) {

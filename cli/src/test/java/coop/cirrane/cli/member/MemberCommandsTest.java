@@ -204,7 +204,13 @@ class MemberCommandsTest {
         List.of("blank", "yes", "blank", "blank", "blank"), tally.findValuesAsText("choice"));
     assertEquals(tally.get("total_weight").asInt() - 25, tally.get("outstanding_weight").asInt());
     assertEquals(List.of(proposalId), run(0, "list", "--open").findValuesAsText("proposal_id"));
-    run(2, "withdraw", proposalId, "--member-key", cluster.getMemberKeyFile(1));
+    String refusal =
+        run(2, "withdraw", proposalId, "--member-key", cluster.getMemberKeyFile(1))
+            .get("error")
+            .asText();
+    assertTrue(
+        refusal.matches("the withdrawal is refused.* is not the current key of member .*"),
+        refusal);
     assertEquals(
         "withdrawn",
         run(0, "withdraw", proposalId, "--member-key", cluster.getMemberKeyFile(0))

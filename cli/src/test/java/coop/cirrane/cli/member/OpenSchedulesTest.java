@@ -11,6 +11,9 @@ import coop.cirrane.node.api.ApiCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
@@ -146,6 +149,28 @@ class OpenSchedulesTest {
             "type,key,value\ntariff_parameter,open-d1,0.5\ntariff_parameter,open-d2,0.5\n");
     runOnline("propose", "--no-wait", "--member-key", cluster.getMemberKeyFile(0), "--file", file)
         .assertBadInput("tariff_parameter open-d2");
+  }
+
+  @Test
+  void aRowWhosePreviewIsRefusedDoesNotEndTheCheck() throws IOException {
+    waitUntilOpen(propose("open-g1", APRIL));
+    waitUntilOpen(propose("open-g2", APRIL));
+    Path file =
+        Files.writeString(
+            directory.resolve("late.csv"),
+            "type,key,value,deadline\ntariff_parameter,open-g1,0.5,1h\ntariff_parameter,open-g2,0.5,5d\n");
+    CommandResult result =
+        runOnline(
+            "propose",
+            "--no-wait",
+            "--member-key",
+            cluster.getMemberKeyFile(0),
+            "--file",
+            file,
+            "--deadline-from",
+            Instant.now().minus(Duration.ofDays(1)).truncatedTo(ChronoUnit.SECONDS));
+    result.assertBadInput("tariff_parameter open-g2");
+    assertTrue(result.stderr().contains("no check for open proposals"), result.stderr());
   }
 
   @Test
