@@ -75,6 +75,15 @@ test("verifies a response from the trusted epoch, and refuses an earlier head", 
   assert.throws(() => verifyResponse(trusted, readVector("version-4/trusted/head-2.json")), VerificationError);
 });
 
+test("names a head before the trusted epoch as the cause of no verdict", () => {
+  for (const name of ["trusted/receipt-old-head.json", "valid/receipt-version-3.json"]) {
+    assert.throws(
+      () => verifyProof(trusted, readVector(`version-4/${name}`)),
+      /no verdict: the head rests on the keys/,
+    );
+  }
+});
+
 test("a trusted head vouches for nothing that rests on earlier keys", () => {
   const first = parseGenesis(readVector("genesis.json"));
   const start = trustHead(first, parseHead(readVector("valid/receipt-epoch-2.json")));

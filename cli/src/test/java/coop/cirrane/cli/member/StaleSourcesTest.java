@@ -35,6 +35,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -365,7 +366,10 @@ class StaleSourcesTest {
               .mapToObj(index -> new KeySchedule.Key(ProposalType.DISPATCH_RULE, "key-" + index))
               .toList();
       CirraneClient reader = cluster.createClient(node.getUrl(), cluster.getUrl(1));
-      reader.getSchedules(keys, ApiCluster.TIMEOUT).join();
+      // The honest node gives the first answer only if it overtakes a slow proxy.
+      List<KeySchedule> first = reader.getSchedules(keys, ApiCluster.TIMEOUT).join().schedules();
+      assertTrue(first.size() == 1 || first.size() == 3, first.toString());
+      assertEquals(Set.of(KeySchedule.EMPTY), Set.copyOf(first));
       assertEquals(3, reader.getSchedules(keys, ApiCluster.TIMEOUT).join().schedules().size());
     }
   }

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VerifyCommandTest {
   private static final Path VECTORS = Path.of(System.getProperty("cirrane.root"), "test-vectors");
@@ -116,6 +118,19 @@ class VerifyCommandTest {
     Path file = directory.resolve("receipt.json");
     Json.writeFile(file, receipt);
     verifyFile(file).assertExitCode(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"trusted/receipt-old-head.json", "valid/receipt-version-3.json"})
+  void aHeadBeforeTheTrustedEpochIsNamedAsTheCause(String name) {
+    Path directory = VECTORS.resolve("version-4");
+    CommandResult.runCommand(
+            "verify",
+            directory.resolve(name),
+            "--genesis=" + directory.resolve("genesis.json"),
+            "--trusted-head=" + directory.resolve("trusted/head-3.json"),
+            "--snapshot=" + directory.resolve("trusted/snapshot-3.json"))
+        .assertBadInput("no verdict: the head rests on the keys of epoch");
   }
 
   /** Retired keys could have signed each of these, as they could a whole earlier epoch. */

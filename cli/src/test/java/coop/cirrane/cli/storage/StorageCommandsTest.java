@@ -223,14 +223,16 @@ class StorageCommandsTest {
         "--save-snapshot",
         snapshotFile);
     runCommand(2, "verify", VECTORS.resolve("valid/receipt-unanimous.json"), "--head", headFile);
-    runCommand(
-        2,
-        "verify",
-        VECTORS.resolve("valid/receipt-unanimous.json"),
-        "--trusted-head",
-        headFile,
-        "--snapshot",
-        snapshotFile);
+    CommandResult.runCommand(
+            "verify",
+            VECTORS.resolve("valid/receipt-unanimous.json"),
+            "--genesis",
+            VECTORS.resolve("genesis.json"),
+            "--trusted-head",
+            headFile,
+            "--snapshot",
+            snapshotFile)
+        .assertBadInput("the head rests on the keys of epoch 0");
 
     ObjectNode shortReceipt =
         Json.readFile(VECTORS.resolve("valid/receipt-epoch-2.json"), ObjectNode.class);

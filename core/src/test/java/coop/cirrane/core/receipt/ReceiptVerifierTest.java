@@ -209,9 +209,14 @@ class ReceiptVerifierTest {
     Epoch epochOne = verifier.verifyTransitions(laterHead.transitions().subList(0, 1));
     ReceiptVerifier trusting = new ReceiptVerifier(NativeSignatureScheme.INSTANCE, epochOne);
     assertEquals(0, trusting.verify(laterHead).entry().epoch());
-    assertThrows(
-        IllegalArgumentException.class,
-        () -> trusting.verify(readVector("valid/receipt-unanimous.json", LegacyReceipt.class)));
+    String message =
+        assertThrows(
+                IllegalArgumentException.class,
+                () ->
+                    trusting.verify(
+                        readVector("valid/receipt-unanimous.json", LegacyReceipt.class)))
+            .getMessage();
+    assertTrue(message.contains("the head rests on the keys of epoch 0"), message);
     Snapshot other = SnapshotChange.applyAll(genesis.snapshot(), 1, List.of());
     assertThrows(
         VerificationException.class,
