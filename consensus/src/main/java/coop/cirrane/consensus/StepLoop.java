@@ -219,6 +219,7 @@ final class StepLoop {
       instance.restartTimers();
       shared.clockProbe.cancelRound();
     }
+    shared.viewTimeout.onTick(nowMs - tickMs);
     shared.delays.onTick(
         nowMs - tickMs, instance.context.isLeader(instance.certificates.getCurrentWindow()));
     tickMs = nowMs;

@@ -24,6 +24,9 @@ public final class ViewTimeout {
 
   private int cappedFailureCount;
 
+  /** The longest time between two ticks of this node since the last notarized window. */
+  private long longestTickGapMs;
+
   /** The timeout before its cap. */
   private long scaleMs;
 
@@ -89,6 +92,10 @@ public final class ViewTimeout {
     return 2 * TIMEOUTS_PER_COMMIT * maxTimeoutMs;
   }
 
+  public void onTick(long elapsedMs) {
+    longestTickGapMs = Math.max(longestTickGapMs, elapsedMs);
+  }
+
   void onWait(long waitMs) {
     isClusterSlow |= waitMs >= minTimeoutMs;
   }
@@ -98,6 +105,7 @@ public final class ViewTimeout {
     maxTimeoutMs = Math.clamp(2 * longestWaitMs, usualCapMs, maxTimeoutMs);
     scaleMs = Math.clamp(2 * longestWaitMs, minTimeoutMs, Math.min(scaleMs, getMaxScaleMs()));
     cappedFailureCount = 0;
+    longestTickGapMs = 0;
     failedLeaderId = null;
     isClusterSlow = longestWaitMs >= minTimeoutMs;
   }
@@ -111,7 +119,10 @@ public final class ViewTimeout {
   void onWindowFailed(String leaderId, boolean isLeaderHonest) {
     if (failedLeaderId != null && (isLeaderHonest || !failedLeaderId.equals(leaderId))) {
       // The rules fix the work that a block must do, and a slow core can need longer than the cap.
-      if (scaleMs == getMaxScaleMs() && ++cappedFailureCount % FAILURES_PER_CAP == 0) {
+      // In any other stall, a higher cap would only delay the recovery behind a silent leader.
+      if (scaleMs == getMaxScaleMs()
+          && 4 * longestTickGapMs >= maxTimeoutMs
+          && ++cappedFailureCount % FAILURES_PER_CAP == 0) {
         maxTimeoutMs = Math.max(maxTimeoutMs, Math.min(2 * maxTimeoutMs, MAX_CAP_MS));
       }
       raiseScale(2 * scaleMs);
