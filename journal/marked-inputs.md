@@ -70,6 +70,8 @@ Before, a leader that feigned a backlog could already hold a member's node to ab
   ended the term after 1.6 s. We had also dropped the limit of 5 s for a flooding member, and one of our tests required the hole. The share is now that of the node's own proposals, times the member's nodes. A leader could still fill that share with later
   proposals, so a proposal is not excused once twice as many as were in flight have opened. `aLeaderThatThrottlesOneNodeOfAServedMemberLosesItsTerm` and `aLeaderThatTakesLaterProposalsOfANodeFirstLosesItsTerm` failed before.
   A member that floods through many more nodes than it owns can again end a term after 5 s.
+- **That share without a backlog.** A second model-run test broke the repair: idle nodes counted too, so a leader held a member with 11 nodes to 4 large proposals a second, and 18 of 100 missed their deadline. The estimate now stops at the member's real rate,
+  and a share excuses nothing unless a backlog drains. Both cases of `aLeaderThatThrottlesAMemberWithManyNodesLosesItsTerm` failed before.
 - **Counting only proposals in flight for escalations too.** Hundreds of late proposals then hid a timely one from an idle cluster, which an existing test showed.
 - **Forgiving the leader the time in which a node was cut off.** The test passed without that change, probably because a node that skips windows starts the term's clock again. We kept only the test.
 - **Two planted faults were caught by luck**, at seeds 125 and 497 of 500, and the change moved the first out of reach. Both now have a scripted scenario, which also runs without the planted fault.

@@ -156,6 +156,34 @@ class BacklogTermTest extends ClusterTest {
     assertTrue(termMs < maxTermMs, "the term lasted " + termMs + " ms");
   }
 
+  /**
+   * Without a backlog, the leader takes only marks: under 200 KB a second of one of a member's 8
+   * nodes.
+   */
+  @ParameterizedTest(name = "isServedElsewhere={0}")
+  @ValueSource(booleans = {false, true})
+  void aLeaderThatThrottlesAMemberWithManyNodesLosesItsTerm(boolean isServedElsewhere) {
+    startCluster(8 * SimulatedCluster.MEMBER_COUNT, 100);
+    Runnable submitLoad =
+        () -> submit(loadedNode, isServedElsewhere ? 1 : 0, isServedElsewhere ? 12_000 : 1);
+    runFor(2_000, submitLoad);
+    dropUnmarked(Message.InputSubmission.class);
+    List<KeyChange> changes =
+        IntStream.range(0, 2)
+            .mapToObj(
+                index ->
+                    new KeyChange(
+                        ProposalType.DISPATCH_RULE, "key" + index, "1".repeat(LARGE_VALUE_LENGTH)))
+            .toList();
+    for (int count = 0; count < 80; count++) {
+      SignedProposal proposal = client.createProposal(1, changes, "", LIFETIME);
+      node.execute(replica -> replica.submitProposal(proposal));
+    }
+
+    int termMs = runUntil(this::hasTermEnded, 9_000, submitLoad);
+    assertTrue(termMs < 2_600, "the term lasted " + termMs + " ms");
+  }
+
   /** The node has its share through its later proposals, and each mark is taken. */
   @Test
   void aLeaderThatTakesLaterProposalsOfANodeFirstLosesItsTerm() {

@@ -159,6 +159,8 @@ public class PlantedFaultTest {
   void votingWithoutVerifyingSignaturesIsCaught() {
     patch("ledger.execution.StateMachine", "verifySignatures", returnConstant(true));
     patch("ledger.execution.StateMachine", "verifyParts", returnConstant(true));
+    // The detector trusts such blocks too, and would end the run with a false accusation first.
+    patch("consensus.evidence.RecordHolder", "holdRecords", replaceBody(CodeBuilder::return_));
     assertCaught("WRONG_OUTCOME", BehaviorKind.INVALID_BLOCKS);
   }
 

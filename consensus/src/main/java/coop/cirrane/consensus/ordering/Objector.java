@@ -290,7 +290,7 @@ public final class Objector {
 
   /**
    * Returns whether an honest leader can keep {@code input} waiting for {@code waitMs}. A long wait
-   * needs a backlog or a flood, in which this node gets its share, in order.
+   * needs a backlog that drains, in which this node gets its share, in order.
    */
   private boolean isExplainedByLoad(Inputs input, long waitMs) {
     boolean isDraining = availability.hasBacklog() && availability.hasUsualRate();
@@ -298,7 +298,7 @@ public final class Objector {
       SignedProposal signed = input.proposals().getFirst();
       String memberId = signed.proposal().memberId();
       boolean hasShare =
-          shares.hasFloodShare(memberId) || (isDraining && shares.hasMemberShare(memberId));
+          isDraining && (shares.hasFloodShare(memberId) || shares.hasMemberShare(memberId));
       return waitMs >= Tuning.BACKLOG_OBJECTION_DELAY_MS
           ? hasShare && !outbox.isOvertaken(signed)
           : hasShare || shares.isFlooding(memberId);

@@ -112,9 +112,12 @@ public final class BlockShares {
     return 4 * cappedCost > totalCost;
   }
 
-  /** A member's senders take equal turns, so this is its rate if all its nodes have a backlog. */
+  /**
+   * Returns the member's rate, as far as this node has an equal part of it with its other nodes.
+   */
   private double estimateMemberCost(String memberId) {
-    return getRates(memberId).ownCost * Math.max(1, nodeMemberIds.count(memberId));
+    MemberRates rates = getRates(memberId);
+    return Math.min(rates.cost, rates.ownCost * Math.max(1, nodeMemberIds.count(memberId)));
   }
 
   /** Returns whether blocks hold so many records that the leader may lack the time for more. */
