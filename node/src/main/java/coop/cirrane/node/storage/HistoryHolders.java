@@ -14,6 +14,22 @@ import java.util.function.Supplier;
 /** Asks the other nodes how much of the history they hold. */
 record HistoryHolders(LedgerStorage storage, StoragePeers peers, String ownNodeId) {
   /**
+   * Returns the height up to which an honest node has checked the blocks from {@code firstHeight}.
+   * Repeats the query while it advances, since a peer reads a limited amount for each.
+   */
+  long confirmBlocks(long firstHeight, long lastHeight) {
+    long height = firstHeight - 1;
+    while (height < lastHeight) {
+      long confirmedHeight = queryConfirmedHeight(height + 1, 1);
+      if (confirmedHeight <= height) {
+        break;
+      }
+      height = confirmedHeight;
+    }
+    return height;
+  }
+
+  /**
    * Returns the greatest height that more than {@code thirdCount} thirds of the weight confirm, or
    * 0.
    */

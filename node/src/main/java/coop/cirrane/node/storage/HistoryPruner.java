@@ -43,7 +43,8 @@ final class HistoryPruner {
   void pruneBefore(long cutoffMs) throws IOException {
     long oldHeight = findLastOldHeight(cutoffMs, Long.MAX_VALUE);
     if (oldHeight > 0) {
-      long confirmedHeight = confirmBlocks(oldHeight);
+      long confirmedHeight =
+          holders.confirmBlocks(storage.getStore().getManifest().pruned().height() + 1, oldHeight);
       long height = findLastOldHeight(cutoffMs, confirmedHeight);
       if (height > 0) {
         moveEdge(height);
@@ -97,19 +98,6 @@ final class HistoryPruner {
               return row.getHeight() < height || row.getOldestReferencedHeight() <= height;
             });
     return last[0];
-  }
-
-  /** Repeats the query while it advances, since a peer reads a limited amount for each. */
-  private long confirmBlocks(long lastHeight) {
-    long height = storage.getStore().getManifest().pruned().height();
-    while (height < lastHeight) {
-      long confirmedHeight = holders.queryConfirmedHeight(height + 1, 1);
-      if (confirmedHeight <= height) {
-        break;
-      }
-      height = confirmedHeight;
-    }
-    return height;
   }
 
   /**

@@ -7,6 +7,7 @@ import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.node.objectstore.ArchiveWaits;
 import coop.cirrane.node.storage.segment.OrphanFiles;
+import coop.cirrane.node.storage.segment.SegmentFile;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -202,7 +203,9 @@ public final class StorageMaintenance implements AutoCloseable {
     OrphanFiles orphans = storage.getLog().getOrphans();
     long lastHeight = storage.getStore().getManifest().getLastMissing().height();
     List<Path> paths = orphans.listFilesUpTo(lastHeight);
-    if (!paths.isEmpty() && holders.queryConfirmedHeight(lastHeight, 1) >= lastHeight) {
+    if (!paths.isEmpty()
+        && holders.confirmBlocks(SegmentFile.parseFirstHeight(paths.getFirst()), lastHeight)
+            >= lastHeight) {
       orphans.deleteFiles(paths);
     }
     if (retention.isPresent()) {

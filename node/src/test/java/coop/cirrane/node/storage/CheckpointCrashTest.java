@@ -122,6 +122,32 @@ class CheckpointCrashTest {
   }
 
   @Test
+  void keepsAnOrphanWhoseBlockHasUnnoticedDamageAtThePeers() throws Exception {
+    RandomLedger ledger = RandomLedger.create(4, 60);
+    Path data = directory.resolve("data");
+    Path peerData = directory.resolve("peer");
+    InMemoryLedgerStore checkpointSource = ledger.getChain().store().copy();
+    ledger.addBlocks(30);
+    ledger.openFilledStorage(data).close();
+    ledger.openFilledStorage(peerData).close();
+    long secondHeight = SegmentFile.listFiles(data.resolve("segments")).higherKey(1L);
+    Files.delete(TestFiles.listSegments(data).getFirst());
+    LedgerStorage.deleteDirectory(data.resolve(LedgerStorage.INDEX_DIRECTORY));
+    try (LedgerStorage storage = ledger.openStorage(data);
+        LedgerStorage peer = ledger.openStorage(peerData);
+        StorageMaintenance maintenance =
+            TestRepairs.createMaintenance(storage, ledger.getNetwork().scheme(), peer)) {
+      SampleLedger.importCheckpoint(checkpointSource, storage);
+      Path peerFile = TestFiles.listSegments(peerData).get(1);
+      TestFiles.flipBit(peerFile, Files.size(peerFile) / 2);
+
+      maintenance.freeSpaceForBackfill(0);
+
+      assertTrue(storage.getStore().findOrphanedBlock(secondHeight).isPresent());
+    }
+  }
+
+  @Test
   void deletesOnlyTheOrphansWhoseBlocksPeersConfirm() throws Exception {
     RandomLedger ledger = RandomLedger.create(4, 60);
     Path data = directory.resolve("data");

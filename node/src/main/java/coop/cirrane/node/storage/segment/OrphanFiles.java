@@ -74,7 +74,7 @@ public final class OrphanFiles {
     DurableFiles.syncParent(segment);
   }
 
-  /** Returns the files that hold no record above {@code maxHeight}. */
+  /** Returns the files that hold no record above {@code maxHeight}, by first height. */
   public synchronized List<Path> listFilesUpTo(long maxHeight) {
     List<Path> paths = new ArrayList<>();
     for (var entry : pathsByFirstHeight.headMap(maxHeight, true).entrySet()) {

@@ -65,7 +65,7 @@ public final class SegmentFile implements Closeable {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  static long parseFirstHeight(Path path) {
+  public static long parseFirstHeight(Path path) {
     return Long.parseLong(path.getFileName().toString().substring(0, 16));
   }
 
