@@ -14,5 +14,5 @@
 
 **Test.** `SharedCompactionTest`, which blocks a real compaction in an event listener. On real nodes, with the thread suspended during a compaction, 0.4.0 refused vote 37, and the fix accepted all 50.
 
-The first test suspends an idle thread, and still fails, at vote 1, 2 or 8. In the last case the write waited in `flush` with 8 files, when RocksDB first schedules a compaction. We suppose that glibc's signal
-to the pool waits for the suspended waiter, which no compaction can cause.
+The first test suspends an idle thread, and still fails, at vote 1, 2 or 8. In the last case the write waited in `flush` with 8 files, when RocksDB first schedules a compaction. An independent model-run check found the flush thread in
+`pthread_cond_signal`, where glibc 2.36 waits for the suspended waiter. A compacting thread does not wait on that variable, so that test shows no fault of the product.

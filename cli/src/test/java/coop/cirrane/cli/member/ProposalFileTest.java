@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -429,6 +430,16 @@ class ProposalFileTest {
       })
   void refusesAStrayQuoteThatHidesARowOfAnyWords(String table) throws IOException {
     signFile("a.csv", table).assertBadInput("resemble rows");
+  }
+
+  /** Expected: a refusal. The hidden row has an unknown type, and omits its trailing cells. */
+  @Test
+  @Tag("known-issue")
+  void knownIssueAStrayQuoteHidesAShortRowOfAnUnknownType() throws IOException {
+    String table =
+        "type,key,value,rationale,deadline,notes\ndispatch_rule,a,on,,,\"old\ndispatch,b,off,pipe 5\"";
+    signFile("a.csv", table).assertExitCode(0);
+    assertEquals(1, Files.readAllLines(directory.resolve("signed.jsonl")).size());
   }
 
   /** The author can mean the price 2,15 without a version. */

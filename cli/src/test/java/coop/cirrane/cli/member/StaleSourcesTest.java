@@ -44,6 +44,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
@@ -334,6 +335,18 @@ class StaleSourcesTest {
     String target = "/v1/notifications?events=deadline&after=" + oldCursor;
     assertTrue(cluster.get(1, target).body().contains("open-early"));
     assertEquals(503, cutOffMirror.get(target).statusCode());
+  }
+
+  /** Expected: 503, since the mirror lacks later entries. */
+  @Test
+  @Tag("known-issue")
+  void knownIssueACutOffMirrorAnswersAPlainRead() {
+    TestSupport.waitUntil(
+        "the mirror is not ready", () -> cutOffMirror.get("/v1/ready").statusCode() == 503);
+    assertTrue(cluster.get(1, "/v1/entries").body().contains("weight_change"));
+    var response = cutOffMirror.get("/v1/entries");
+    assertEquals(200, response.statusCode());
+    assertFalse(response.body().contains("weight_change"));
   }
 
   @Test
