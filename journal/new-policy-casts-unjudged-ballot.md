@@ -23,11 +23,16 @@ No policy is deleted for that reason now. The time of the last change moves up t
 A start commits its fence before it judges anything, so the ledger's time is current then. If the clock was ahead at a load, and the file changes again before a running node has seen the correction,
 an older policy keeps holding ballots until that time.
 
-The same test found that a hold on a decided proposal could not be released after 60 s, when its page had left the memory. A release now loads the page, as a vote does.
+Only the process of the load could correct its time. A model-run test started a node with that clock and without peers, and then restarted it with the true clock. The second start took the stored time
+as certain, and cast the reserved ballot. Treating every start as the time of the last change was not built, since each later downtime would hold ballots by a long-replaced policy.
+A time that is stored before the replica has been ready now has the suffix `.unconfirmed`. A start with the same policy treats such a load as its own. After another change, both that policy and its predecessor can hold a ballot.
+So a proposal that opens between an unconfirmed start and the next one can be held although the new policy was loaded. By reading, a reload stays exposed if a node that was ready is cut off, has a clock that is behind, and stops before it sees a new block.
+
+The test of the clock also found that a hold on a decided proposal could not be released after 60 s, when its page had left the memory. A release now loads the page, as a vote does.
 
 **What stays open.** A node that loses its disk and starts with a changed policy. Its blank tally looks the same whether the proposal awaited people or the node was down, and
 holding all such proposals would end a wiped node's unaided return. `PolicyChangeTest.knownIssueANewDiskWithANewPolicyCastsABallotThatWasHeld` shows it.
 
-**Cost.** One synced file per change of the policy. A proposal from before the last change is evaluated twice; any other costs one lookup in a sorted set.
+**Cost.** One synced file per change of the policy, and one rename if the change came with a start. A proposal from before the last change is evaluated twice; any other costs one lookup in a sorted set.
 
-**Tests.** `PolicyChangeTest.aBallotThatAwaitedTheBoardOnlyAfterTheOutcomeIsHeld`, `thePolicyAtTheOpeningHoldsABallotThatTheNodeHasNotJudged`, `thePolicyAtTheOpeningHoldsABallotOfABlockThatArrivesLate`, `aStartWithAClockThatIsBehindKeepsTheOpeningsPolicy`, `aHoldIsReleasedAfterItsPageHasLeftTheMemory`, `aNewDiskHoldsWhatItsFirstPolicyLeavesToPeople`.
+**Tests.** `PolicyChangeTest.aBallotThatAwaitedTheBoardOnlyAfterTheOutcomeIsHeld`, `thePolicyAtTheOpeningHoldsABallotThatTheNodeHasNotJudged`, `thePolicyAtTheOpeningHoldsABallotOfABlockThatArrivesLate`, `aStartWithAClockThatIsBehindKeepsTheOpeningsPolicy`, `anIsolatedStartWithAClockThatIsBehindKeepsTheOpeningsPolicy`, `aChangeAtAStartThatBecameReadyHoldsNothingOfTheNextDowntime`, `aHoldIsReleasedAfterItsPageHasLeftTheMemory`, `aNewDiskHoldsWhatItsFirstPolicyLeavesToPeople`.

@@ -326,6 +326,7 @@ public final class CirraneNode implements AutoCloseable {
             this::castChoices,
             this::findBlankPositions,
             () -> identity.findIndex(getLedger().getFinalizedState().epoch().snapshot()) >= 0,
+            storage::hasHistoryGap,
             this::fail);
     return PolicyEngine.open(genesis.ledgerId(), config, clock, backgroundBudget, access);
   }
@@ -357,6 +358,9 @@ public final class CirraneNode implements AutoCloseable {
     ReplicaStatus status = replica.getStatus();
     if (status.phase() != Phase.RECOVERING && status.phase() != Phase.CATCHING_UP) {
       catchUpEnd.countDown();
+    }
+    if (status.phase() == Phase.READY) {
+      policy.onReplicaReady();
     }
     peerHealth.sendReports(
         VoterFault.detect(status, signer.isConnected(), policy.getStatus().toHealth()));

@@ -277,6 +277,7 @@ final class DeferredBallots {
   private void evaluatePage(AwaitingPage page, Predicate<State> isSelected) {
     var pageBudget = new PageBudget(thread::getElapsedMs);
     boolean isReadable = true;
+    boolean hasHistory = true;
     for (int position = 0; position < page.size(); position++) {
       if (isSelected.test(page.getState(position))) {
         SignedProposal proposal = isReadable ? page.findProposal(position) : null;
@@ -286,7 +287,7 @@ final class DeferredBallots {
         } else {
           String memberId = proposal.proposal().memberId();
           RuleBudget budget = pageBudget.startProposal(memberId);
-          evaluateProposal(page, position, proposal, budget);
+          hasHistory &= evaluateProposal(page, position, proposal, budget);
           if (!pageBudget.finishProposal(memberId, budget)) {
             index.setState(page, position, State.RULES);
             costlyProposals.addPosition(memberId, page, position);
@@ -295,13 +296,14 @@ final class DeferredBallots {
       }
     }
     sender.sendChoices();
-    if (!isReadable) {
+    if (!isReadable || !hasHistory) {
       retryUnreadablePage(page);
     }
   }
 
   private final class CostlyEvaluator implements CostlyProposals.Evaluator {
     private boolean isReadable = true;
+    private boolean hasHistory = true;
 
     @Override
     public void evaluatePosition(AwaitingPage page, int position, RuleBudget budget) {
@@ -309,7 +311,7 @@ final class DeferredBallots {
         SignedProposal proposal = page.findProposal(position);
         isReadable = proposal != null;
         if (proposal != null) {
-          evaluateProposal(page, position, proposal, budget);
+          hasHistory &= evaluateProposal(page, position, proposal, budget);
         }
       }
     }
@@ -320,15 +322,19 @@ final class DeferredBallots {
       if (!page.isRemoved) {
         addWebhookBacklog(page);
       }
-      if (!isReadable && !page.isRemoved) {
+      if ((!isReadable || !hasHistory) && !page.isRemoved) {
         retryUnreadablePage(page);
       }
       isReadable = true;
+      hasHistory = true;
     }
   }
 
   private void retryUnreadablePage(AwaitingPage page) {
-    if (page.openCount > 0 || page.hasUnsentChoice()) {
+    if (page.openCount > 0
+        || page.hasUnsentChoice()
+        || page.hasState(State.WEBHOOK)
+        || page.hasState(State.ANSWER)) {
       thread.schedule(() -> addToBacklog(page), UNREADABLE_RETRY_MS);
     } else {
       index.removePage(page);
@@ -336,27 +342,40 @@ final class DeferredBallots {
     }
   }
 
-  /** Changes nothing if the rules exceed a partial {@code budget}. */
-  private void evaluateProposal(
+  /**
+   * Changes nothing if the rules exceed a partial {@code budget}. Returns false, and leaves the
+   * position to the rules, if they read a value whose history is still to arrive.
+   */
+  private boolean evaluateProposal(
       AwaitingPage page, int position, SignedProposal proposal, RuleBudget budget) {
     Choice choice = votes.getChoice(proposal.id(), Optional.of(page.batch));
     if (choice == Choice.BLANK) {
       LedgerView view = index.createView(ledger, page, position, proposal);
       holds.holdByOpeningPolicy(
-          page, position, proposal, view, budget.isPartial() ? budget : new RuleBudget());
+          page,
+          position,
+          proposal,
+          view,
+          budget.isPartial() ? budget : new RuleBudget(),
+          () -> view.isAwaitingHistory() || (budget.isExceeded() && budget.isPartial()));
       Verdict verdict = rules.evaluate(proposal.proposal(), proposal.id(), view, budget);
       if (budget.isExceeded() && budget.isPartial()) {
-        return;
+        return true;
+      }
+      if (view.isAwaitingHistory()) {
+        index.setState(page, position, State.RULES);
+        return false;
       }
       ruleFailures.recordVerdict(rules, verdict, page.openedMs);
       verdict = HeldBallots.applyHold(page, position, verdict);
       choice = verdict.action().toChoice();
       if (choice == Choice.BLANK) {
         index.defer(page, position, verdict);
-        return;
+        return true;
       }
     }
     sender.addChoice(page, position, choice);
+    return true;
   }
 
   /**
@@ -369,7 +388,7 @@ final class DeferredBallots {
     }
     SignedProposal proposal = AwaitingPage.readProposal(page.batch, position);
     LedgerView view = index.createView(ledger, page, position, proposal);
-    holds.holdByOpeningPolicy(page, position, proposal, view, new RuleBudget());
+    holds.holdByOpeningPolicy(page, position, proposal, view, new RuleBudget(), () -> false);
     if (page.heldPositions.get(position) && page.boardPositions.get(position)) {
       return true;
     }

@@ -19,6 +19,7 @@ import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /**
  * Remembers which ballots have awaited the operator or the board, so that no later policy casts
@@ -93,24 +94,33 @@ final class HeldBallots implements AutoCloseable {
 
   /**
    * Holds a position that the policy at its opening left to people, as this node would have if it
-   * had judged it then. Holds nothing if that policy exceeds a partial {@code budget}.
+   * had judged it then. Holds nothing if {@code isRepeated} says, after the evaluation, that the
+   * caller will judge the position again.
    */
   void holdByOpeningPolicy(
       AwaitingPage page,
       int position,
       SignedProposal proposal,
       LedgerView view,
-      RuleBudget budget) {
+      RuleBudget budget,
+      BooleanSupplier isRepeated) {
     if (page.heldPositions.get(position) || page.releasedPositions.get(position)) {
       return;
     }
-    history
-        .findReplacedRules(page.openedMs, locator.replica()::listTypeNames)
-        .filter(_ -> locator.wasVoterAtOpening(page.batch))
-        .map(rules -> rules.evaluate(proposal.proposal(), proposal.id(), view, budget))
-        .filter(verdict -> verdict.action() == Action.MANUAL || verdict.action() == Action.BOARD)
-        .filter(_ -> !(budget.isExceeded() && budget.isPartial()))
-        .ifPresent(verdict -> addHold(page, position, verdict));
+    List<RuleSet> candidates =
+        history.listReplacedRules(page.openedMs, locator.replica()::listTypeNames);
+    if (candidates.isEmpty() || !locator.wasVoterAtOpening(page.batch)) {
+      return;
+    }
+    List<Verdict> verdicts =
+        candidates.stream()
+            .map(rules -> rules.evaluate(proposal.proposal(), proposal.id(), view, budget))
+            .filter(
+                verdict -> verdict.action() == Action.MANUAL || verdict.action() == Action.BOARD)
+            .toList();
+    if (!isRepeated.getAsBoolean()) {
+      verdicts.forEach(verdict -> addHold(page, position, verdict));
+    }
   }
 
   /** Returns what becomes of the rules' verdict on a position that can be held. */

@@ -4,6 +4,7 @@ import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.LedgerState;
+import coop.cirrane.ledger.archive.DamagedBlockException;
 import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.governance.GovernedValues;
@@ -125,6 +126,7 @@ final class LedgerViews {
     private final long knownLedgerSize;
     private final long knownTimeMs;
     private final Set<Long> unresolvedIndexes = new HashSet<>();
+    private boolean isAwaitingHistory;
 
     /**
      * The replica can be far ahead, so the entries from {@code knownLedgerSize} on can hold an
@@ -153,6 +155,8 @@ final class LedgerViews {
       if (current.filter(this::mayBeSetSinceOutcome).isEmpty()) {
         return current;
       }
+      // The backfill can end during the lookup, so this is read first.
+      boolean hasHistoryGap = finalView.replica.hasHistoryGap().getAsBoolean();
       try {
         LedgerArchive archive = finalView.replica.archive();
         // Other proposals than those on its key change a governed setting too.
@@ -164,8 +168,8 @@ final class LedgerViews {
                   .orElse(isDecided ? openingLedgerSize : knownLedgerSize);
           return archive.findValueAtSize(type, key, current.get(), ledgerSize);
         }
-      } catch (HistoryUnavailableException _) {
-        // The value stays unresolved.
+      } catch (HistoryUnavailableException e) {
+        isAwaitingHistory |= hasHistoryGap || e instanceof DamagedBlockException;
       }
       unresolvedIndexes.add(current.get().ledgerIndex());
       return current;
@@ -179,6 +183,11 @@ final class LedgerViews {
     @Override
     public boolean mayFollowOutcome(KeyValue current) {
       return unresolvedIndexes.contains(current.ledgerIndex());
+    }
+
+    @Override
+    public boolean isAwaitingHistory() {
+      return isAwaitingHistory;
     }
 
     @Override

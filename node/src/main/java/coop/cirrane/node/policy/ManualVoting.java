@@ -216,7 +216,8 @@ public final class ManualVoting {
     if (page.getState(position) == State.RULES) {
       SignedProposal proposal = AwaitingPage.readProposal(page.batch, position);
       LedgerView view = index.createView(ledger, page, position, proposal);
-      deferred.holds.holdByOpeningPolicy(page, position, proposal, view, new RuleBudget());
+      deferred.holds.holdByOpeningPolicy(
+          page, position, proposal, view, new RuleBudget(), () -> false);
     }
     return deferred.releaseHold(page, position);
   }

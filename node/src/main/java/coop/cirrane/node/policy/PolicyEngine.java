@@ -179,6 +179,11 @@ public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoClos
     }
   }
 
+  /** Reports that the replica is ready, and so has committed this process's fence. Thread-safe. */
+  public void onReplicaReady() {
+    thread.execute(history::confirmLoadTime);
+  }
+
   /** Applies a changed file, or a new type of the ledger that the file names. */
   private void reloadRules() {
     Optional<RuleSet> changed = watcher.flatMap(PolicyWatcher::pollChange);

@@ -12,15 +12,16 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -41,6 +42,9 @@ final class PolicyHistory {
   /** Exceeds the longest lifetime of a proposal. */
   private static final long RETENTION_MS = Duration.ofDays(31).toMillis();
 
+  /** Marks a load time that is too early if the clock was behind, since no new block checked it. */
+  private static final String UNCONFIRMED_SUFFIX = ".unconfirmed";
+
   private static final int MAX_COMPILED_COUNT = 8;
 
   /** By this much, a block's time can be ahead of a correct clock. */
@@ -48,10 +52,14 @@ final class PolicyHistory {
 
   private final Path directory;
   private final NavigableSet<Long> loadTimesMs = new TreeSet<>();
+  private final Set<Long> unconfirmedTimesMs = new HashSet<>();
   private final Map<Long, RuleSet> rulesByLoadTime = new HashMap<>();
   private List<String> types = List.of();
   private final PolicyThread thread;
   private final LongSupplier ledgerTimeMs;
+
+  /** Whether the ledger has reached a block that follows this process's start. */
+  private boolean isLedgerTimeCurrent;
 
   /** Null while there is one policy. */
   private volatile @Nullable Change lastChange;
@@ -69,14 +77,34 @@ final class PolicyHistory {
     this.ledgerTimeMs = ledgerTimeMs;
     directory = dataDirectory.resolve(DIRECTORY_NAME);
     DurableFiles.createDirectories(directory);
-    MoreFiles.listFiles(directory).stream()
-        .map(file -> Longs.tryParse(file.getFileName().toString()))
-        .filter(Objects::nonNull)
-        .forEach(loadTimesMs::add);
+    for (Path file : MoreFiles.listFiles(directory)) {
+      String name = file.getFileName().toString();
+      Long loadTimeMs = Longs.tryParse(name.replace(UNCONFIRMED_SUFFIX, ""));
+      if (loadTimeMs != null) {
+        addLoadTime(loadTimeMs, !name.endsWith(UNCONFIRMED_SUFFIX));
+      }
+    }
   }
 
   private Path getPath(long loadTimeMs) {
-    return directory.resolve(Long.toString(loadTimeMs));
+    return getPath(loadTimeMs, !unconfirmedTimesMs.contains(loadTimeMs));
+  }
+
+  private Path getPath(long loadTimeMs, boolean isConfirmed) {
+    return directory.resolve(loadTimeMs + (isConfirmed ? "" : UNCONFIRMED_SUFFIX));
+  }
+
+  private void addLoadTime(long loadTimeMs, boolean isConfirmed) {
+    loadTimesMs.add(loadTimeMs);
+    if (!isConfirmed) {
+      unconfirmedTimesMs.add(loadTimeMs);
+    }
+  }
+
+  private void removeLoadTime(long loadTimeMs) {
+    loadTimesMs.remove(loadTimeMs);
+    unconfirmedTimesMs.remove(loadTimeMs);
+    rulesByLoadTime.remove(loadTimeMs);
   }
 
   /**
@@ -89,18 +117,28 @@ final class PolicyHistory {
           loadTimesMs.isEmpty()
               || !Arrays.equals(text, Files.readAllBytes(getPath(loadTimesMs.last())));
       if (isChanged) {
+        // A policy that lasted less than 1 ms covers no opening. Equal ledger times show no such
+        // thing.
+        if (!loadTimesMs.isEmpty()
+            && loadTimesMs.last() == presentMs
+            && presentMs > ledgerTimeMs.getAsLong()) {
+          deletePolicies(List.of(presentMs));
+        }
         long loadTimeMs =
-            loadTimesMs.higher(presentMs) == null ? presentMs : loadTimesMs.last() + 1;
-        DurableFiles.replace(getPath(loadTimeMs), text);
-        loadTimesMs.add(loadTimeMs);
-        rulesByLoadTime.remove(loadTimeMs);
+            loadTimesMs.ceiling(presentMs) == null ? presentMs : loadTimesMs.last() + 1;
+        boolean isConfirmed = isLedgerTimeCurrent || loadTimesMs.isEmpty();
+        DurableFiles.replace(getPath(loadTimeMs, isConfirmed), text);
+        addLoadTime(loadTimeMs, isConfirmed);
       }
       long oldestOpeningMs =
           Math.min(thread.getWallTimeMs(), ledgerTimeMs.getAsLong()) - RETENTION_MS;
       deletePolicies(loadTimesMs.headSet(findLoadTimeMs(oldestOpeningMs), false));
-      // An earlier process's time is uncertain only if it is after the present.
+      // An earlier process's time is uncertain if it is after the present or unconfirmed. It then
+      // counts as this process's, so the change can move up to this start.
       publishChange(
-          isChanged || loadTimesMs.last() > presentMs
+          isChanged
+                  || loadTimesMs.last() > presentMs
+                  || unconfirmedTimesMs.contains(loadTimesMs.last())
               ? OptionalLong.of(thread.getElapsedMs())
               : OptionalLong.empty());
     } catch (IOException e) {
@@ -108,18 +146,26 @@ final class PolicyHistory {
     }
   }
 
-  /** Stores the time of the last change anew, if the clock has turned out to be wrong at it. */
+  /** Requires that the ledger has reached a block that follows this process's start. */
+  void confirmLoadTime() {
+    isLedgerTimeCurrent = true;
+    correctLoadTime();
+  }
+
+  /** Stores the time of the last change anew, if it has turned out to be wrong or is confirmed. */
   void correctLoadTime() {
     Change change = lastChange;
     long loadTimeMs = estimateChangeMs(change);
-    if (change != null && loadTimeMs != change.storedMs) {
+    if (change != null
+        && (loadTimeMs != change.storedMs
+            || (isLedgerTimeCurrent && unconfirmedTimesMs.contains(loadTimeMs)))) {
       try {
-        DurableFiles.renameFile(getPath(change.storedMs), getPath(loadTimeMs));
+        DurableFiles.renameFile(getPath(change.storedMs), getPath(loadTimeMs, isLedgerTimeCurrent));
       } catch (IOException e) {
         throw createWriteError(e);
       }
-      loadTimesMs.remove(change.storedMs);
-      loadTimesMs.add(loadTimeMs);
+      removeLoadTime(change.storedMs);
+      addLoadTime(loadTimeMs, isLedgerTimeCurrent);
       publishChange(change.elapsedMs);
     }
   }
@@ -157,7 +203,7 @@ final class PolicyHistory {
   private void deletePolicies(Collection<Long> timesMs) throws IOException {
     for (long timeMs : List.copyOf(timesMs)) {
       Files.deleteIfExists(getPath(timeMs));
-      loadTimesMs.remove(timeMs);
+      removeLoadTime(timeMs);
     }
   }
 
@@ -171,20 +217,33 @@ final class PolicyHistory {
     return openedMs < estimateChangeMs(lastChange);
   }
 
-  /** Returns the policy in force at {@code openedMs}, unless it still is. */
-  Optional<RuleSet> findReplacedRules(long openedMs, Supplier<List<String>> listTypes) {
+  /**
+   * Returns the replaced policies that can have been in force at {@code openedMs}. A policy with an
+   * unconfirmed load time does not exclude its predecessor.
+   */
+  List<RuleSet> listReplacedRules(long openedMs, Supplier<List<String>> listTypes) {
     if (!isReplacedSince(openedMs)) {
-      return Optional.empty();
+      return List.of();
     }
-    long loadTimeMs = findLoadTimeMs(Math.min(openedMs, loadTimesMs.last() - 1));
-    List<String> ledgerTypes = listTypes.get();
+    long lastLoadTimeMs = findLoadTimeMs(Math.min(openedMs, loadTimesMs.last() - 1));
+    List<RuleSet> candidates = new ArrayList<>();
+    for (long loadTimeMs : loadTimesMs.headSet(lastLoadTimeMs, true).descendingSet()) {
+      candidates.add(getRules(loadTimeMs, listTypes.get()));
+      if (!unconfirmedTimesMs.contains(loadTimeMs)) {
+        break;
+      }
+    }
+    return candidates;
+  }
+
+  private RuleSet getRules(long loadTimeMs, List<String> ledgerTypes) {
     if (!ledgerTypes.equals(types)
         || (rulesByLoadTime.size() == MAX_COMPILED_COUNT
             && !rulesByLoadTime.containsKey(loadTimeMs))) {
       types = ledgerTypes;
       rulesByLoadTime.clear();
     }
-    return Optional.of(rulesByLoadTime.computeIfAbsent(loadTimeMs, this::readRules));
+    return rulesByLoadTime.computeIfAbsent(loadTimeMs, this::readRules);
   }
 
   /** A policy that has become unreadable may have left any proposal to people. */

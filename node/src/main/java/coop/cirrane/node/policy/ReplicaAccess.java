@@ -25,6 +25,7 @@ import java.util.function.Supplier;
  * @param castChoices see {@code Replica.castChoices}; only on the replica thread
  * @param findBlankPositions see {@code Replica.findBlankPositions}; only on the replica thread
  * @param hasCurrentKeys whether the finalized snapshot holds this node's keys; thread-safe
+ * @param hasHistoryGap whether blocks await the backfill; thread-safe
  * @param onFailure stops the node; thread-safe
  */
 public record ReplicaAccess(
@@ -34,6 +35,7 @@ public record ReplicaAccess(
     Predicate<RangeChoices> castChoices,
     BiConsumer<Long, Consumer<Optional<BitSet>>> findBlankPositions,
     BooleanSupplier hasCurrentKeys,
+    BooleanSupplier hasHistoryGap,
     Consumer<Throwable> onFailure) {
 
   Epoch getEpoch() {

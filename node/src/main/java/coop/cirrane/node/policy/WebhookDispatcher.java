@@ -7,6 +7,7 @@ import coop.cirrane.node.policy.FailedBallots.Group;
 import coop.cirrane.node.policy.WebhookClient.Reply;
 import coop.cirrane.node.policy.WebhookClient.Votes;
 import coop.cirrane.node.policy.WebhookWindow.Kind;
+import coop.cirrane.node.policy.rules.LedgerView;
 import coop.cirrane.node.policy.rules.RuleSet;
 import coop.cirrane.node.policy.rules.WebhookEndpoint;
 import java.net.ConnectException;
@@ -261,10 +262,15 @@ final class WebhookDispatcher {
       return true;
     }
     var ballot = new PendingBallot(page, position, proposal);
-    if (!writer.addBallot(ballot, proposal, index.createView(ledger, page, position, proposal))) {
+    LedgerView view = index.createView(ledger, page, position, proposal);
+    if (!writer.addBallot(ballot, proposal, view)) {
       return false;
     }
-    pending.addBallot(ballot);
+    if (ballot.firstItem == null && view.isAwaitingHistory()) {
+      repeatBallot(ballot, PendingAnswers.SHORT_REPEAT_DELAY_MS);
+    } else {
+      pending.addBallot(ballot);
+    }
     return true;
   }
 

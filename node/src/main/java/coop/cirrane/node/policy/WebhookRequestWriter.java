@@ -112,8 +112,8 @@ final class WebhookRequestWriter {
 
   /**
    * Adds the changes that the rules pass to the webhook, or returns false if the request is full. A
-   * ballot that gets no item has its verdict. Rules that read the ledger are evaluated again, so
-   * that they and the webhook see the same state of each key.
+   * ballot that gets no item has its verdict, unless {@code view} awaits history. Rules that read
+   * the ledger are evaluated again, so that they and the webhook see the same state of each key.
    */
   boolean addBallot(PendingBallot ballot, SignedProposal proposal, LedgerView view) {
     if (itemCount > 0
@@ -142,7 +142,7 @@ final class WebhookRequestWriter {
       }
     }
     stepCount += budget.getStepCount();
-    if (changes.isEmpty()) {
+    if (changes.isEmpty() || view.isAwaitingHistory()) {
       return true;
     }
     if (itemCount > 0) {

@@ -380,6 +380,11 @@ public final class LedgerStorage implements Closeable {
     return store;
   }
 
+  /** Returns whether blocks that a checkpoint skipped await the backfill. Thread-safe. */
+  public boolean hasHistoryGap() {
+    return getStore().getManifest().gap().isPresent();
+  }
+
   public LedgerArchive getArchive() {
     return archive;
   }

@@ -282,6 +282,67 @@ class PolicyChangeTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"", "# edited before the second start"})
+  void anIsolatedStartWithAClockThatIsBehindKeepsTheOpeningsPolicy(String comment)
+      throws IOException {
+    fixture.reload(RESERVE_ALL);
+    fixture.advanceTime(60_000);
+    Files.writeString(fixture.policyFile, APPROVE_ALL);
+    fixture.clockOffsetMs = -30_000;
+    fixture.isIsolated = true;
+    fixture.restartEngine();
+    fixture.advanceTime(1_000);
+
+    SignedProposal proposal = fixture.createProposals(1).getFirst();
+    fixture.chain.openProposals(proposal); // The isolated process has not seen this block.
+    fixture.chain.advanceTime(5_000);
+    fixture.chain.commitEmptyBlock();
+    Files.writeString(fixture.policyFile, APPROVE_ALL + comment);
+    fixture.clockOffsetMs = 0;
+    fixture.isIsolated = false;
+    fixture.restart();
+    fixture.advanceTime(1_000);
+    assertEquals(Choice.BLANK, fixture.getBallot(proposal));
+    assertEquals("board", getAwaitingField("awaiting"));
+    assertEquals(Choice.YES, fixture.getBallot(fixture.commitProposal()));
+  }
+
+  @Test
+  void aChangeAtAStartThatBecameReadyHoldsNothingOfTheNextDowntime() throws IOException {
+    fixture.reload(RESERVE_ALL);
+    Files.writeString(fixture.policyFile, APPROVE_ALL);
+    fixture.restart();
+    fixture.advanceTime(10_000);
+    SignedProposal proposal = fixture.createProposals(1).getFirst();
+    fixture.chain.openProposals(proposal);
+    fixture.chain.advanceTime(5_000);
+    fixture.chain.commitEmptyBlock();
+    fixture.restart();
+    fixture.advanceTime(1_000);
+    assertEquals(Choice.YES, fixture.getBallot(proposal));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLateBallotThatReadsAnEarlierValueIsCastAfterTheBackfill(boolean isPolicyReplaced)
+      throws IOException {
+    String policy = "version: 2\nrules: [{when: current_version > 0, vote: no}]\ndefault: abstain";
+    fixture.reload(policy);
+    SignedProposal proposal = fixture.createProposals(1).getFirst();
+    long number = fixture.passUnasked(proposal);
+    if (isPolicyReplaced) {
+      fixture.reload(policy + " # edited");
+    }
+    fixture.hasHistoryGap = true;
+    fixture.askAboutPage(number);
+    fixture.advanceTime(2 * AwaitingIndex.LATE_RETENTION_MS);
+    assertEquals(Choice.BLANK, fixture.getBallot(proposal));
+    fixture.hasHistoryGap = false;
+    fixture.advanceTime(11_000);
+    assertEquals(Choice.ABSTAIN, fixture.getBallot(proposal));
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aHoldIsReleasedAfterItsPageHasLeftTheMemory(boolean wasJudged) throws IOException {
     SignedProposal proposal = fixture.createProposals(1).getFirst();

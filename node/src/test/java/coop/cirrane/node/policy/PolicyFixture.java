@@ -107,6 +107,12 @@ final class PolicyFixture implements AutoCloseable {
   /** Whether no head covers the outcomes yet, so that a lookup finds none. */
   boolean isHeadBehind;
 
+  /** Whether the earlier values of keys await the backfill. */
+  boolean hasHistoryGap;
+
+  /** Whether a started replica does not become ready, as without peers. */
+  boolean isIsolated;
+
   boolean hasCurrentKeys = true;
   boolean isSignerReachable = true;
 
@@ -297,6 +303,9 @@ final class PolicyFixture implements AutoCloseable {
           if (areOutcomesUnavailable && method.getName().equals("findDecisionIndex")) {
             throw new HistoryUnavailableException("this node lacks the outcomes");
           }
+          if (hasHistoryGap && method.getName().equals("findValueAtSize")) {
+            throw new HistoryUnavailableException("this node lacks the earlier values");
+          }
           if (isHeadBehind && method.getName().equals("findDecisionIndex")) {
             return OptionalLong.empty();
           }
@@ -346,9 +355,13 @@ final class PolicyFixture implements AutoCloseable {
                 this::castChoices,
                 this::findBlankPositions,
                 () -> hasCurrentKeys,
+                () -> hasHistoryGap,
                 failures::add));
     engine.onEpochStarted(chain.getState().epoch());
     engine.start();
+    if (!isIsolated) {
+      engine.onReplicaReady();
+    }
   }
 
   private void runReplicaTask(Runnable task) {

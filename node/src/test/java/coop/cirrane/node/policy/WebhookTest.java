@@ -350,6 +350,20 @@ class WebhookTest {
   }
 
   @Test
+  void aRetryThatNeedsAnEarlierValueIsSentAfterTheBackfill() throws Exception {
+    SignedProposal proposal = fixture.commitProposal();
+    Request first = takeRequest();
+    fixture.hasHistoryGap = true;
+    fixture.passWithoutThisNode(proposal);
+    respond(first, 500, Map.of());
+    serveRequests(12_000);
+    assertEquals(Choice.BLANK, fixture.getBallot(proposal));
+    fixture.hasHistoryGap = false;
+    serveRequests(12_000);
+    assertEquals(Choice.YES, fixture.getBallot(proposal));
+  }
+
+  @Test
   void aPromiseStandsIfTheWebhookOmitsTheProposalAfterARestart() throws Exception {
     fixture.reload(createPolicy("timeout_ms: 60000, reads_current_value: false"));
     fixture.defaultExpectedVersion = Proposal.ANY_VERSION;

@@ -35,4 +35,9 @@ public interface LedgerView {
   default boolean mayFollowOutcome(KeyValue current) {
     return false;
   }
+
+  /** Returns whether a value that was read needs blocks that a backfill or a repair will add. */
+  default boolean isAwaitingHistory() {
+    return false;
+  }
 }
