@@ -220,9 +220,10 @@ Most of these describe a bug and its fix. Those on sheets, ballot sets, late rec
   [refusal-drops-late-choices](refusal-drops-late-choices.md), [restart-drops-late-ballots](restart-drops-late-ballots.md),
   [restart-loses-late-yes](restart-loses-late-yes.md), [successor-casts-predecessor-choice](successor-casts-predecessor-choice.md),
   [wiped-node-forgets-recorded-vote](wiped-node-forgets-recorded-vote.md)
-- **Tallies and late ballots:** [backfill-hides-late-ballot](backfill-hides-late-ballot.md), [damaged-block-hides-late-ballot](damaged-block-hides-late-ballot.md),
-  [earlier-epoch-ballot-hidden](earlier-epoch-ballot-hidden.md), [late-ballot-limit](late-ballot-limit.md),
-  [open-tally-counts-later-ballots](open-tally-counts-later-ballots.md), [reused-id-late-vote](reused-id-late-vote.md), [tally-hides-ballot](tally-hides-ballot.md)
+- **Tallies and late ballots:** [backfill-hides-late-ballot](backfill-hides-late-ballot.md), [backfill-holds-late-ballots](backfill-holds-late-ballots.md),
+  [damaged-block-hides-late-ballot](damaged-block-hides-late-ballot.md), [earlier-epoch-ballot-hidden](earlier-epoch-ballot-hidden.md),
+  [late-ballot-limit](late-ballot-limit.md), [open-tally-counts-later-ballots](open-tally-counts-later-ballots.md), [reused-id-late-vote](reused-id-late-vote.md),
+  [tally-hides-ballot](tally-hides-ballot.md)
 - **Rules and webhooks:** [aborted-poll-loses-answer](aborted-poll-loses-answer.md), [admitted-node-drops-answer](admitted-node-drops-answer.md),
   [answer-lost-at-shutdown](answer-lost-at-shutdown.md), [closed-connection-keeps-yes](closed-connection-keeps-yes.md),
   [evicted-promise-dropped](evicted-promise-dropped.md), [example-webhook-rounding](example-webhook-rounding.md), [failed-repeat-keeps-yes](failed-repeat-keeps-yes.md),
