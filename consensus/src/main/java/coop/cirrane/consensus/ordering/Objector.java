@@ -5,7 +5,6 @@ import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.consensus.mempool.Outbox;
 import coop.cirrane.consensus.pacing.Availability;
-import coop.cirrane.consensus.pacing.BlockShares;
 import coop.cirrane.consensus.pacing.Pacemaker;
 import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;

@@ -27,7 +27,6 @@ import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
-import coop.cirrane.core.reads.SavedRead;
 import coop.cirrane.core.receipt.AnchorLink;
 import coop.cirrane.core.receipt.ConflictProof;
 import coop.cirrane.core.receipt.ConsistencyProof;
@@ -60,7 +59,7 @@ final class LedgerForms {
           EpochChain.class,
           ConsistencyProof.class,
           ValueProof.class,
-          SavedRead.class);
+          SavedReadDocument.class);
 
   private LedgerForms() {}
 
@@ -198,7 +197,11 @@ final class LedgerForms {
     addObjectForm(module, SignedClaim.class, "claim", VoteForms::writeClaim, VoteForms::readClaim);
     addObjectForm(module, ValueProof.class, "proof", ValueForms::writeProof, ValueForms::readProof);
     addObjectForm(
-        module, SavedRead.class, "read", ValueForms::writeSavedRead, ValueForms::readSavedRead);
+        module,
+        SavedReadDocument.class,
+        "read",
+        ValueForms::writeSavedRead,
+        ValueForms::readSavedRead);
     return module;
   }
 

@@ -2,8 +2,6 @@ package coop.cirrane.core.json;
 
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.reads.ReadRequest;
-import coop.cirrane.core.reads.SavedRead;
 import coop.cirrane.core.receipt.ReceiptBundle;
 import coop.cirrane.core.values.KeyLeaf;
 import coop.cirrane.core.values.RangePath;
@@ -55,39 +53,38 @@ final class ValueForms {
             "transitions", ReceiptBundle.MAX_TRANSITION_COUNT, EpochForms::readTransition));
   }
 
-  static void writeSavedRead(FieldWriter out, SavedRead saved) {
+  static void writeSavedRead(FieldWriter out, SavedReadDocument saved) {
     out.putVersion()
         .putObject("request", saved.request(), ValueForms::writeRequest)
         .putObjects("proofs", saved.proofs(), ValueForms::writeProof)
         .putObjects("transitions", saved.transitions(), EpochForms::writeTransition);
   }
 
-  static SavedRead readSavedRead(FieldReader in) {
+  static SavedReadDocument readSavedRead(FieldReader in) {
     in.checkVersion();
-    return new SavedRead(
-        SavedRead.FORMAT_VERSION,
+    return new SavedReadDocument(
         in.getObject("request", ValueForms::readRequest),
         in.getObjects("proofs", Integer.MAX_VALUE, ValueForms::readProof),
         in.getObjects(
             "transitions", ReceiptBundle.MAX_TRANSITION_COUNT, EpochForms::readTransition));
   }
 
-  private static void writeRequest(FieldWriter out, ReadRequest request) {
+  private static void writeRequest(FieldWriter out, SavedReadDocument.Request request) {
     out.put("kind", request.kind());
     Optional.ofNullable(request.type()).ifPresent(type -> out.put("type", type));
     out.put("key", request.key());
-    ReadRequest.toOptional(request.atMs()).ifPresent(timeMs -> out.put("at_ms", timeMs));
-    ReadRequest.toOptional(request.minTimeMs()).ifPresent(timeMs -> out.put("min_time_ms", timeMs));
+    request.atMs().ifPresent(timeMs -> out.put("at_ms", timeMs));
+    request.minTimeMs().ifPresent(timeMs -> out.put("min_time_ms", timeMs));
   }
 
-  private static ReadRequest readRequest(FieldReader in) {
+  private static SavedReadDocument.Request readRequest(FieldReader in) {
     ValueKey key = new ValueKey(in.has("type") ? in.getText("type") : "any", in.getText("key"));
-    return new ReadRequest(
-        in.getEnum("kind", ReadRequest.Kind.values()),
+    return new SavedReadDocument.Request(
+        in.getEnum("kind", SavedReadDocument.Kind.values()),
         in.has("type") ? key.type() : null,
         key.key(),
-        ReadRequest.toNullable(findNumber(in, "at_ms")),
-        ReadRequest.toNullable(findNumber(in, "min_time_ms")));
+        findNumber(in, "at_ms"),
+        findNumber(in, "min_time_ms"));
   }
 
   private static void writeQuery(FieldWriter out, ValueQuery query) {

@@ -3,7 +3,10 @@ package coop.cirrane.core.reads;
 import static com.google.common.base.Preconditions.checkArgument;
 import static coop.cirrane.core.receipt.VerificationException.check;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
 import coop.cirrane.core.block.EpochTransition;
+import coop.cirrane.core.json.SavedReadDocument;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import coop.cirrane.core.values.ValueProof;
 import coop.cirrane.core.values.ValueQuery;
@@ -29,6 +32,32 @@ public record SavedRead(
     checkArgument(
         proofs.stream().allMatch(proof -> proof.transitions().isEmpty()),
         "the transitions of each of proofs must be empty");
+  }
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  static SavedRead fromJsonFields(SavedReadDocument document) {
+    SavedReadDocument.Request fields = document.request();
+    ReadRequest request =
+        new ReadRequest(
+            ReadRequest.Kind.valueOf(fields.kind().name()),
+            fields.type(),
+            fields.key(),
+            ReadRequest.toNullable(fields.atMs()),
+            ReadRequest.toNullable(fields.minTimeMs()));
+    return new SavedRead(FORMAT_VERSION, request, document.proofs(), document.transitions());
+  }
+
+  @JsonValue
+  SavedReadDocument toJsonFields() {
+    return new SavedReadDocument(
+        new SavedReadDocument.Request(
+            SavedReadDocument.Kind.valueOf(request.kind().name()),
+            request.type(),
+            request.key(),
+            ReadRequest.toOptional(request.atMs()),
+            ReadRequest.toOptional(request.minTimeMs())),
+        proofs,
+        transitions);
   }
 
   public static SavedRead fromProof(ValueProof proof) {

@@ -1,4 +1,4 @@
-package coop.cirrane.consensus.pacing;
+package coop.cirrane.consensus.ordering;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -17,7 +17,7 @@ import java.util.Map;
  * The rates at which recent blocks took each member's proposals and this node's records. They tell
  * a backlog, in which each owner gets its share, from a leader that throttles one owner.
  */
-public final class BlockShares {
+final class BlockShares {
   /** Per second, less than an honest leader gives a backlog of one member, or of all records. */
   private static final int SATURATED_RATE = 500;
 
@@ -39,13 +39,13 @@ public final class BlockShares {
   private double ownRecordRate;
   private long committedMs = ReplicaContext.NEVER_MS;
 
-  public BlockShares(EpochContext context) {
+  BlockShares(EpochContext context) {
     this.context = context;
     context.epoch.snapshot().nodes().forEach(node -> nodeMemberIds.add(node.memberId()));
   }
 
   /** {@code ownProposals} are those of the block that this node had accepted. */
-  public void onCommitted(Block block, List<SignedProposal> ownProposals) {
+  void onCommitted(Block block, List<SignedProposal> ownProposals) {
     double decay = StrictMath.exp((committedMs - context.getNowMs()) / AVERAGED_MS);
     double increment = 1_000 / AVERAGED_MS;
     committedMs = context.getNowMs();
@@ -78,7 +78,7 @@ public final class BlockShares {
     return ratesByMember.computeIfAbsent(memberId, _ -> new MemberRates());
   }
 
-  public boolean isSignedBySelf(RangeRecord record) {
+  boolean isSignedBySelf(RangeRecord record) {
     return switch (record.attestation()) {
       case VoterAttestation.Single single ->
           single.voterNumber() == context.epoch.snapshot().getVoterNumber(context.selfIndex);
@@ -87,12 +87,12 @@ public final class BlockShares {
   }
 
   /** Returns whether the member gets so many proposals, through any nodes, that some must wait. */
-  public boolean isFlooding(String memberId) {
+  boolean isFlooding(String memberId) {
     return getRates(memberId).count >= SATURATED_RATE;
   }
 
   /** Returns whether this node gets its part of what a leader gives a member that floods. */
-  public boolean hasFloodShare(String memberId) {
+  boolean hasFloodShare(String memberId) {
     return estimateMemberCost(memberId) >= SATURATED_RATE;
   }
 
@@ -101,7 +101,7 @@ public final class BlockShares {
    * fills half of a block by equal turns, so capping each member at a waiting member's rate leaves
    * at least half of the total. This requires a quarter.
    */
-  public boolean hasMemberShare(String memberId) {
+  boolean hasMemberShare(String memberId) {
     double memberCost = estimateMemberCost(memberId);
     double cappedCost = 0;
     double totalCost = 0;
@@ -121,12 +121,12 @@ public final class BlockShares {
   }
 
   /** Returns whether blocks hold so many records that the leader may lack the time for more. */
-  public boolean areRecordsSaturated() {
+  boolean areRecordsSaturated() {
     return recordRate >= SATURATED_RATE;
   }
 
   /** Returns whether this node has at least a quarter of its weight's part of the records. */
-  public boolean hasRecordShare() {
+  boolean hasRecordShare() {
     return 4 * ownRecordRate * context.epoch.snapshot().totalWeight()
         >= recordRate * context.getWeight(context.selfIndex);
   }
