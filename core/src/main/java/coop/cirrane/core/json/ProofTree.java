@@ -16,11 +16,15 @@ import java.util.function.Function;
  */
 public record ProofTree(JsonNode root) {
   static JsonNode readTree(JsonParser parser, DeserializationContext context) throws IOException {
-    if (!parser.isExpectedStartObjectToken()) {
+    // Behind a delegating creator, the parser is already at the object's first name.
+    boolean isAtName = parser.hasToken(JsonToken.FIELD_NAME);
+    if (!isAtName && !parser.isExpectedStartObjectToken()) {
       return context.readTree(parser);
     }
     ObjectNode object = FieldWriter.NODES.objectNode();
-    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+    for (String name = isAtName ? parser.currentName() : parser.nextFieldName();
+        name != null;
+        name = parser.nextFieldName()) {
       boolean isArray = parser.nextToken() == JsonToken.START_ARRAY;
       object.set(
           name,
