@@ -75,6 +75,7 @@ public final class ExtractCommand {
         description = "Prove against this head (default: the last one of the blocks).")
     private @Nullable Path headFile;
 
+    @Mixin private TierOption tierOption;
     @Mixin private GenesisOption genesisOption;
   }
 
@@ -170,6 +171,7 @@ public final class ExtractCommand {
 
   private int extractProof(Source source, ProofWriter writer) throws IOException {
     Genesis genesis = source.genesisOption.readGenesis();
+    source.tierOption.checkSource(source.dataDirectory);
     Optional<Head> givenHead =
         source.headFile == null
             ? Optional.empty()

@@ -49,6 +49,7 @@ final class LedgerSourceOptions {
           "A node's data directory, or the directory or s3:// URL of a backup or an archive. The node may be running.")
   private @Nullable SegmentSource dataDirectory;
 
+  @Mixin private TierOption tierOption;
   @Mixin private GenesisOption genesisOption;
 
   @Option(
@@ -72,6 +73,9 @@ final class LedgerSourceOptions {
     checkArgument(
         nodeUrls.isEmpty() != (dataDirectory == null), "give either --node or --data-dir");
     checkArgument(timeout.isPositive(), "--timeout must be > 0");
+    if (dataDirectory != null) {
+      tierOption.checkSource(dataDirectory);
+    }
     return genesisOption.readGenesis();
   }
 

@@ -41,6 +41,7 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "The node's data directory, which must hold no ledger.")
   private Path dataDirectory;
 
+  @Mixin private TierOption tierOption;
   @Mixin private GenesisOption genesisOption;
 
   @Mixin private Output output;
@@ -48,6 +49,7 @@ public final class RestoreCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Genesis genesis = genesisOption.readGenesis();
+    tierOption.checkSource(source);
     try (DataDirectory locked = DataDirectory.lock(dataDirectory);
         var _ =
             TemporaryDirectory.deleteOnSignal(

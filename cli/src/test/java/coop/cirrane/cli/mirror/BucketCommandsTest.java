@@ -26,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -228,6 +229,17 @@ class BucketCommandsTest {
             .asInt());
     runCommand("backup", "--data-dir", data, "--output", server.getUrl("tier"))
         .assertBadInput("archive tier");
+    for (List<?> command :
+        List.of(
+            List.of("audit", "--data-dir", data),
+            List.of(
+                "export", "--data-dir", data, "--format=csv", "--output", directory.resolve("csv")),
+            List.of("extract", "head", "--data-dir", data, "--output", directory.resolve("head")),
+            List.of("restore", "--from", data, "--data-dir", directory.resolve("copy")))) {
+      runCommand(command.toArray()).assertBadInput("--trust-archive-url");
+      runCommand(Stream.concat(command.stream(), Stream.of("--trust-archive-url")).toArray())
+          .assertExitCode(ExitCode.SUCCESS);
+    }
     Path restored = directory.resolve("restored");
     runCommand(
             "restore", "--from", server.getUrl("tier"), "--data-dir", restored, "--keep-archived")

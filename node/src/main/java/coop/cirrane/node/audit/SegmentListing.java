@@ -135,11 +135,11 @@ final class SegmentListing implements Closeable {
     if (directory == null) {
       return downloadObject(source.url(), name);
     }
-    Path urlFile = directory.resolve(SegmentReference.DIRECTORY).resolve(SegmentReference.URL_FILE);
-    if (Files.exists(directory.resolve(name)) || !Files.exists(urlFile)) {
+    ArchiveUrl url =
+        Files.exists(directory.resolve(name)) ? null : source.findTierUrl().orElse(null);
+    if (url == null) {
       return directory.resolve(name);
     }
-    ArchiveUrl url = ArchiveUrl.parse(Files.readString(urlFile).strip());
     try {
       return downloadObject(url, name);
     } catch (NoSuchFileException _) {

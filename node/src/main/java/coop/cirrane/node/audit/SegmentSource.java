@@ -2,6 +2,8 @@ package coop.cirrane.node.audit;
 
 import coop.cirrane.node.objectstore.ArchiveUrl;
 import coop.cirrane.node.storage.LedgerStorage;
+import coop.cirrane.node.storage.segment.SegmentReference;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -22,6 +24,19 @@ public record SegmentSource(ArchiveUrl url) {
     return findDirectory()
         .map(directory -> directory.resolve(LedgerStorage.SEGMENTS_DIRECTORY))
         .filter(Files::isDirectory);
+  }
+
+  /** Returns the location that a data directory records for its archived segments. */
+  public Optional<ArchiveUrl> findTierUrl() throws IOException {
+    Optional<Path> urlFile =
+        findNodeSegments()
+            .or(this::findDirectory)
+            .map(
+                path -> path.resolve(SegmentReference.DIRECTORY).resolve(SegmentReference.URL_FILE))
+            .filter(Files::exists);
+    return urlFile.isEmpty()
+        ? Optional.empty()
+        : Optional.of(ArchiveUrl.parse(Files.readString(urlFile.get()).strip()));
   }
 
   @Override
