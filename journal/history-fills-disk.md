@@ -21,6 +21,7 @@
   The first version kept each orphan until the backfill had stored its blocks again. On the 280 MB volume, the node then ran, but its backfill stayed at block 841 of 2,269: the orphans are the newest blocks, and come last.
   The second asked the holders only about the checkpoint's block, so they read no other. A model-run test damaged one block at all peers, and the node deleted its last copy. It now asks from the first orphan on, as the pruner does
   (`CheckpointCrashTest.keepsAnOrphanWhoseBlockHasUnnoticedDamageAtThePeers`).
+  The third deleted nothing until the peers had read the whole history. Each orphan now goes once its own blocks are confirmed (`deletesAConfirmedOrphanBeforePeersHaveCheckedTheLaterOnes`).
 - A node with retention or a tier that starts without history takes a checkpoint from a lag of 2,000 entries on, so that the history arrives through the backfill.
 - The tier checks an object as a stream. Only an upload and an adoption need the temporary file.
 - The repair of archived segments pauses too, and so does a mirror whose tier has a backlog.

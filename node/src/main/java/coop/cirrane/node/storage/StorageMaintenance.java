@@ -7,14 +7,11 @@ import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.node.objectstore.ArchiveWaits;
 import coop.cirrane.node.storage.segment.OrphanFiles;
-import coop.cirrane.node.storage.segment.SegmentFile;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -202,11 +199,15 @@ public final class StorageMaintenance implements AutoCloseable {
   void freeSpaceForBackfill(long wallTimeMs) throws IOException {
     OrphanFiles orphans = storage.getLog().getOrphans();
     long lastHeight = storage.getStore().getManifest().getLastMissing().height();
-    List<Path> paths = orphans.listFilesUpTo(lastHeight);
-    if (!paths.isEmpty()
-        && holders.confirmBlocks(SegmentFile.parseFirstHeight(paths.getFirst()), lastHeight)
-            >= lastHeight) {
-      orphans.deleteFiles(paths);
+    long checkedHeight = 0;
+    for (OrphanFiles.Extent orphan : orphans.listFilesUpTo(lastHeight)) {
+      checkedHeight =
+          holders.confirmBlocks(
+              Math.max(checkedHeight + 1, orphan.firstHeight()), orphan.lastHeight());
+      if (checkedHeight < orphan.lastHeight()) {
+        break;
+      }
+      orphans.deleteFile(orphan.path());
     }
     if (retention.isPresent()) {
       pruneHistory(retention.get(), wallTimeMs);

@@ -156,6 +156,7 @@ class CheckpointCrashTest {
     ledger.addBlocks(30);
     ledger.openFilledStorage(data).close();
     long secondHeight = SegmentFile.listFiles(data.resolve("segments")).higherKey(1L);
+    long endHeight = SegmentFile.listFiles(data.resolve("segments")).higherKey(secondHeight) - 1;
     Files.delete(TestFiles.listSegments(data).getFirst());
     LedgerStorage.deleteDirectory(data.resolve(LedgerStorage.INDEX_DIRECTORY));
     try (LedgerStorage storage = ledger.openStorage(data);
@@ -163,14 +164,33 @@ class CheckpointCrashTest {
         StorageMaintenance maintenance =
             TestRepairs.createMaintenance(storage, ledger.getNetwork().scheme(), peer)) {
       SampleLedger.importCheckpoint(checkpointSource, storage);
-      for (long peerHeight : List.of(checkpointHeight - 1, ledger.getHeight())) {
+      for (long peerHeight : List.of(endHeight - 1, ledger.getHeight())) {
         ledger.copyBlocks(peer.getLedger(), peerHeight);
         maintenance.freeSpaceForBackfill(0);
         assertEquals(
-            peerHeight < checkpointHeight,
-            storage.getStore().findOrphanedBlock(secondHeight).isPresent());
+            peerHeight < endHeight, storage.getStore().findOrphanedBlock(secondHeight).isPresent());
         assertTrue(storage.getStore().findOrphanedBlock(checkpointHeight + 1).isPresent());
       }
+    }
+  }
+
+  @Test
+  void deletesAConfirmedOrphanBeforePeersHaveCheckedTheLaterOnes() throws Exception {
+    RandomLedger ledger = RandomLedger.create(4, 120);
+    Path data = directory.resolve("data");
+    ledger.openFilledStorage(data).close();
+    List<Long> firstHeights = List.copyOf(SegmentFile.listFiles(data.resolve("segments")).keySet());
+    Files.delete(TestFiles.listSegments(data).getFirst());
+    LedgerStorage.deleteDirectory(data.resolve(LedgerStorage.INDEX_DIRECTORY));
+    try (LedgerStorage storage = ledger.openStorage(data);
+        LedgerStorage peer = ledger.openStorage(directory.resolve("peer"));
+        StorageMaintenance maintenance =
+            TestRepairs.createMaintenance(storage, ledger.getNetwork().scheme(), peer)) {
+      importCheckpoint(ledger, storage);
+      ledger.copyBlocks(peer.getLedger(), firstHeights.get(2));
+      maintenance.freeSpaceForBackfill(0);
+      assertTrue(storage.getStore().findOrphanedBlock(firstHeights.get(1)).isEmpty());
+      assertTrue(storage.getStore().findOrphanedBlock(firstHeights.get(2)).isPresent());
     }
   }
 

@@ -74,9 +74,12 @@ public final class OrphanFiles {
     DurableFiles.syncParent(segment);
   }
 
+  /** A file and the heights that it can hold. */
+  public record Extent(Path path, long firstHeight, long lastHeight) {}
+
   /** Returns the files that hold no record above {@code maxHeight}, by first height. */
-  public synchronized List<Path> listFilesUpTo(long maxHeight) {
-    List<Path> paths = new ArrayList<>();
+  public synchronized List<Extent> listFilesUpTo(long maxHeight) {
+    List<Extent> extents = new ArrayList<>();
     for (var entry : pathsByFirstHeight.headMap(maxHeight, true).entrySet()) {
       for (Path path : entry.getValue()) {
         try (SegmentFile file = new SegmentFile(path, entry.getKey())) {
@@ -86,22 +89,20 @@ public final class OrphanFiles {
             count = scan.hasReadFailure() ? SegmentFile.MAX_RECORD_COUNT : scan.count();
           }
           if (entry.getKey() + count - 1 <= maxHeight) {
-            paths.add(path);
+            extents.add(new Extent(path, entry.getKey(), entry.getKey() + count - 1));
           }
         } catch (IOException _) {
           // The file is unreadable, or the operator has deleted it.
         }
       }
     }
-    return paths;
+    return extents;
   }
 
-  public void deleteFiles(List<Path> paths) throws IOException {
-    for (Path path : paths) {
-      Files.deleteIfExists(path);
-      removePath(path);
-      LOG.info("Deleted {} to free disk space; other nodes hold its blocks", path);
-    }
+  public void deleteFile(Path path) throws IOException {
+    Files.deleteIfExists(path);
+    removePath(path);
+    LOG.info("Deleted {} to free disk space; other nodes hold its blocks", path);
   }
 
   private synchronized void removePath(Path path) {
