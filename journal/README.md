@@ -330,7 +330,7 @@ Most of these describe a bug and its fix. Those on sheets, ballot sets, late rec
   [wrong-dry-run-forecasts](wrong-dry-run-forecasts.md)
 - **Verifiers:** [genuine-receipt-called-invalid](genuine-receipt-called-invalid.md), [head-option](head-option.md), [long-epoch-chain](long-epoch-chain.md),
   [page-lacks-signature-check](page-lacks-signature-check.md), [unrelated-file-verdict](unrelated-file-verdict.md),
-  [verifier-json-bidirectional](verifier-json-bidirectional.md)
+  [verifier-json-bidirectional](verifier-json-bidirectional.md), [saved-read-plain-tree](saved-read-plain-tree.md)
 - **Clients:** [client-backlog-drains-slowly](client-backlog-drains-slowly.md), [client-failover-gaps](client-failover-gaps.md),
   [connection-pool-race](connection-pool-race.md), [deadline-waives-confirmation](deadline-waives-confirmation.md),
   [dispatcher-journal-of-other-ledger](dispatcher-journal-of-other-ledger.md), [dispatcher-large-response](dispatcher-large-response.md),
@@ -341,7 +341,7 @@ Most of these describe a bug and its fix. Those on sheets, ballot sets, late rec
 - **HTTP API:** [chunks-to-http-1-0](chunks-to-http-1-0.md), [event-streams-exhaust-heap](event-streams-exhaust-heap.md), [events-ignore-period](events-ignore-period.md),
   [long-chain-exhausts-heap](long-chain-exhausts-heap.md), [readable-api-key](readable-api-key.md), [reader-budget](reader-budget.md),
   [renewed-certificate](renewed-certificate.md), [tls-key-mismatch](tls-key-mismatch.md), [unknown-query-parameters](unknown-query-parameters.md)
-- **Commands:** [damaged-startup-cache](damaged-startup-cache.md), [interrupted-commands](interrupted-commands.md), [locales](locales.md), [mistyped-id](mistyped-id.md),
+- **Commands:** [foreign-archive-url](foreign-archive-url.md), [damaged-startup-cache](damaged-startup-cache.md), [interrupted-commands](interrupted-commands.md), [locales](locales.md), [mistyped-id](mistyped-id.md),
   [node-of-another-ledger](node-of-another-ledger.md), [paused-node-skips-warning](paused-node-skips-warning.md),
   [repeat-warns-of-cancellation](repeat-warns-of-cancellation.md), [unchecked-arguments](unchecked-arguments.md),
   [unknown-result-without-id](unknown-result-without-id.md), [unsynced-output-files](unsynced-output-files.md), [withdraw-ignores-outcome](withdraw-ignores-outcome.md),

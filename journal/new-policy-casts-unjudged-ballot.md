@@ -30,9 +30,23 @@ So a proposal that opens between an unconfirmed start and the next one can be he
 
 The test of the clock also found that a hold on a decided proposal could not be released after 60 s, when its page had left the memory. A release now loads the page, as a vote does.
 
-**What stays open.** A node that loses its disk and starts with a changed policy. Its blank tally looks the same whether the proposal awaited people or the node was down, and
-holding all such proposals would end a wiped node's unaided return. `PolicyChangeTest.knownIssueANewDiskWithANewPolicyCastsABallotThatWasHeld` shows it.
+**A lost disk.** A blank tally looks the same whether the proposal awaited people or the node was down, so a changed policy cast both.
+
+| Option | Verdict |
+| --- | --- |
+| Hold everything from before the start | It ends every wiped node's unaided return |
+| Infer a hold from the node's ballots on later proposals | A policy that leaves everything to people casts none |
+| Put the policy's hash into the fence, or leave it with peers | A format or a protocol. A fence misses reloads. |
+| **Hold what opened before the policy file's last change** | Chosen. The inode's change time survives the data directory, and follows a rename or a restored backup, which the modification time does not. |
+
+A new data directory stores an unknown policy, which leaves everything to the operator, for the time before that change. It is deleted if the voter's first fence follows the change, so a node that has never run holds nothing.
+On four processes, a wiped node cast the held yes before the fix. It now holds it until `ballots release --all`, and with an unchanged file it votes unaided.
+The price is that a file which is installed anew with the same text holds the outage's proposals too, and their late ballots are not cast without a release.
+
+**What stays open.** A disk that is rolled back lacks the policies since its copy. A configuration that is changed to name another, older file is not noticed after a lost disk.
+
+**One budget for several policies.** A model's reading found that the candidates of an unconfirmed start shared one budget of steps, so that two costly policies held a ballot that each would cast. Each has its own now.
 
 **Cost.** One synced file per change of the policy, and one rename if the change came with a start. A proposal from before the last change is evaluated twice; any other costs one lookup in a sorted set.
 
-**Tests.** `PolicyChangeTest.aBallotThatAwaitedTheBoardOnlyAfterTheOutcomeIsHeld`, `thePolicyAtTheOpeningHoldsABallotThatTheNodeHasNotJudged`, `thePolicyAtTheOpeningHoldsABallotOfABlockThatArrivesLate`, `aStartWithAClockThatIsBehindKeepsTheOpeningsPolicy`, `anIsolatedStartWithAClockThatIsBehindKeepsTheOpeningsPolicy`, `aChangeAtAStartThatBecameReadyHoldsNothingOfTheNextDowntime`, `aHoldIsReleasedAfterItsPageHasLeftTheMemory`, `aNewDiskHoldsWhatItsFirstPolicyLeavesToPeople`.
+**Tests.** `PolicyChangeTest.aBallotThatAwaitedTheBoardOnlyAfterTheOutcomeIsHeld`, `thePolicyAtTheOpeningHoldsABallotThatTheNodeHasNotJudged`, `thePolicyAtTheOpeningHoldsABallotOfABlockThatArrivesLate`, `aStartWithAClockThatIsBehindKeepsTheOpeningsPolicy`, `anIsolatedStartWithAClockThatIsBehindKeepsTheOpeningsPolicy`, `aChangeAtAStartThatBecameReadyHoldsNothingOfTheNextDowntime`, `aHoldIsReleasedAfterItsPageHasLeftTheMemory`, `aNewDiskHoldsWhatItsFirstPolicyLeavesToPeople`, `aNewDiskHoldsWhatOpenedBeforeTheLastChangeOfThePolicyFile`, `aVoterThatHasNeverRunHoldsNothingOfTheTimeBeforeItsPolicyFile`, and `CostlyRulesTest.eachPolicyThatMayHaveBeenInForceAtTheOpeningHasItsOwnBudget`.

@@ -104,6 +104,7 @@ final class AwaitingPage {
   /** Whether a position was left to the operator only until the policy file is corrected. */
   boolean awaitsValidFile;
 
+  boolean isRetryScheduled;
   boolean isListed;
   boolean isRemoved;
 

@@ -3,6 +3,7 @@ package coop.cirrane.node.policy;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.node.policy.AwaitingPage.State;
 import coop.cirrane.node.policy.rules.Action;
 import coop.cirrane.node.policy.rules.LedgerView;
@@ -334,11 +335,24 @@ final class DeferredBallots {
     if (page.openCount > 0
         || page.hasUnsentChoice()
         || page.hasState(State.WEBHOOK)
-        || page.hasState(State.ANSWER)) {
-      thread.schedule(() -> addToBacklog(page), UNREADABLE_RETRY_MS);
+        || page.hasState(State.ANSWER)
+        || !page.costlyPositions.isEmpty()) {
+      scheduleRetry(page);
     } else {
       index.removePage(page);
       loader.postponeUnreadablePage(page);
+    }
+  }
+
+  private void scheduleRetry(AwaitingPage page) {
+    if (!page.isRetryScheduled) {
+      page.isRetryScheduled = true;
+      thread.schedule(
+          () -> {
+            page.isRetryScheduled = false;
+            addToBacklog(page);
+          },
+          UNREADABLE_RETRY_MS);
     }
   }
 
@@ -356,7 +370,7 @@ final class DeferredBallots {
           position,
           proposal,
           view,
-          budget.isPartial() ? budget : new RuleBudget(),
+          () -> budget.isPartial() ? budget : new RuleBudget(),
           () -> view.isAwaitingHistory() || (budget.isExceeded() && budget.isPartial()));
       Verdict verdict = rules.evaluate(proposal.proposal(), proposal.id(), view, budget);
       if (budget.isExceeded() && budget.isPartial()) {
@@ -380,7 +394,8 @@ final class DeferredBallots {
 
   /**
    * Returns whether only the board can vote on a position that needs a choice. The rules are
-   * evaluated here, since a backlog or a reload may not have reached it.
+   * evaluated here, since a backlog or a reload may not have reached it. Throws {@link
+   * HistoryUnavailableException} if the answer depends on history that is still to arrive.
    */
   boolean isReserved(AwaitingPage page, int position) {
     if (page.heldPositions.get(position) && !holds.hasBoard()) {
@@ -388,15 +403,20 @@ final class DeferredBallots {
     }
     SignedProposal proposal = AwaitingPage.readProposal(page.batch, position);
     LedgerView view = index.createView(ledger, page, position, proposal);
-    holds.holdByOpeningPolicy(page, position, proposal, view, new RuleBudget(), () -> false);
+    boolean isReserved =
+        holds.holdByOpeningPolicy(
+            page, position, proposal, view, RuleBudget::new, view::isAwaitingHistory);
     if (page.heldPositions.get(position) && page.boardPositions.get(position)) {
       return true;
     }
-    if (!holds.hasBoard()) {
-      return false;
+    if (!isReserved && holds.hasBoard()) {
+      Verdict verdict = rules.evaluate(proposal.proposal(), proposal.id(), view);
+      isReserved = verdict.action() == Action.BOARD || verdict.mayBeReserved();
     }
-    Verdict verdict = rules.evaluate(proposal.proposal(), proposal.id(), view);
-    return verdict.action() == Action.BOARD || verdict.mayBeReserved();
+    if (isReserved && view.isAwaitingHistory()) {
+      throw new HistoryUnavailableException("a rule for the board reads a value that is missing");
+    }
+    return isReserved;
   }
 
   /** Lets the current rules judge a held position. Returns false if it is not held. */

@@ -1,5 +1,6 @@
 package coop.cirrane.node.policy;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
@@ -20,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Remembers which ballots have awaited the operator or the board, so that no later policy casts
@@ -95,32 +97,35 @@ final class HeldBallots implements AutoCloseable {
   /**
    * Holds a position that the policy at its opening left to people, as this node would have if it
    * had judged it then. Holds nothing if {@code isRepeated} says, after the evaluation, that the
-   * caller will judge the position again.
+   * caller will judge the position again. Returns whether that policy was evaluated, and left it to
+   * the board.
    */
-  void holdByOpeningPolicy(
+  @CanIgnoreReturnValue
+  boolean holdByOpeningPolicy(
       AwaitingPage page,
       int position,
       SignedProposal proposal,
       LedgerView view,
-      RuleBudget budget,
+      Supplier<RuleBudget> getBudget,
       BooleanSupplier isRepeated) {
     if (page.heldPositions.get(position) || page.releasedPositions.get(position)) {
-      return;
+      return false;
     }
     List<RuleSet> candidates =
         history.listReplacedRules(page.openedMs, locator.replica()::listTypeNames);
     if (candidates.isEmpty() || !locator.wasVoterAtOpening(page.batch)) {
-      return;
+      return false;
     }
     List<Verdict> verdicts =
         candidates.stream()
-            .map(rules -> rules.evaluate(proposal.proposal(), proposal.id(), view, budget))
+            .map(rules -> rules.evaluate(proposal.proposal(), proposal.id(), view, getBudget.get()))
             .filter(
                 verdict -> verdict.action() == Action.MANUAL || verdict.action() == Action.BOARD)
             .toList();
     if (!isRepeated.getAsBoolean()) {
       verdicts.forEach(verdict -> addHold(page, position, verdict));
     }
+    return verdicts.stream().anyMatch(verdict -> verdict.action() == Action.BOARD);
   }
 
   /** Returns what becomes of the rules' verdict on a position that can be held. */

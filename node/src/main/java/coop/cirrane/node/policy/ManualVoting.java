@@ -217,7 +217,7 @@ public final class ManualVoting {
       SignedProposal proposal = AwaitingPage.readProposal(page.batch, position);
       LedgerView view = index.createView(ledger, page, position, proposal);
       deferred.holds.holdByOpeningPolicy(
-          page, position, proposal, view, new RuleBudget(), () -> false);
+          page, position, proposal, view, RuleBudget::new, () -> false);
     }
     return deferred.releaseHold(page, position);
   }

@@ -6,10 +6,13 @@ import com.google.common.annotations.VisibleForTesting;
 import coop.cirrane.consensus.host.PagePolicy;
 import coop.cirrane.consensus.host.ReplicaListener;
 import coop.cirrane.core.ballot.ChoiceVector;
+import coop.cirrane.core.block.Block;
+import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.range.Fence;
 import coop.cirrane.ledger.ExecutedBlock;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.ledger.engine.EngineState;
@@ -34,6 +37,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 
 /**
  * Casts a node's ballots from its rules, its webhook and its operator. On the replica thread it
@@ -41,9 +45,6 @@ import java.util.Optional;
  */
 public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoCloseable {
   private static final long TIMER_INTERVAL_MS = 500;
-
-  /** Stands for the absence of a policy. */
-  private static final String MANUAL_POLICY = "version: 2\ndefault: manual\n";
 
   /** Releases up to 0.3.0 listed in it the decided proposals that awaited the webhook. */
   static final String OBSOLETE_FILE_NAME = "policy-questions";
@@ -69,6 +70,7 @@ public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoClos
   private List<String> boundTypes;
   private Optional<MultiGauge> hashGauge = Optional.empty();
   private volatile RuleSet rules;
+  private volatile boolean hasBeenReady;
   private volatile PolicyStatus status;
 
   /**
@@ -86,6 +88,7 @@ public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoClos
         PolicyThread.start(clock, budget, replica.onFailure()),
         new WebhookRequest.Origin(ledgerId, config.nodeId()),
         Optional.ofNullable(config.policy().file()),
+        PolicyWatcher::readChangeTimeMs,
         config.dataDirectory(),
         replica);
   }
@@ -94,6 +97,7 @@ public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoClos
       PolicyThread thread,
       WebhookRequest.Origin origin,
       Optional<Path> policyFile,
+      ToLongFunction<Path> readChangeTimeMs,
       Path dataDirectory,
       ReplicaAccess replica)
       throws IOException {
@@ -114,7 +118,14 @@ public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoClos
     history =
         new PolicyHistory(
             dataDirectory, thread, () -> replica.finalizedState().get().timestampMs());
-    storePolicy();
+    // An earlier release has left its holds, and no history.
+    if (policyFile.isPresent()
+        && history.isEmpty()
+        && !Files.exists(dataDirectory.resolve(HeldBallots.DIRECTORY_NAME))) {
+      history.addFirstPolicy(getPolicyText(), readChangeTimeMs.applyAsLong(policyFile.get()));
+    } else {
+      history.addPolicy(getPolicyText());
+    }
     var holds = new HeldBallots(dataDirectory, locator, history);
     deferred =
         new DeferredBallots(thread, replica, ledger, ownVotes, holds, ruleFailures, origin, rules);
@@ -165,6 +176,10 @@ public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoClos
         entries.stream().anyMatch(entry -> entry.content() instanceof Entry.Offense)
             ? Optional.of(new LedgerViews.BlockView(state).listOffenders())
             : Optional.empty();
+    if (hasOwnFirstFence(block.block())) {
+      long timeMs = state.timestampMs();
+      thread.execute(() -> history.onFirstFence(timeMs));
+    }
     BlankPositions opened = speculativeBlanks.get(state.blockHash());
     speculativeBlanks.values().removeIf(blanks -> blanks.page.height <= state.height());
     if (opened != null || !entries.isEmpty()) {
@@ -179,8 +194,24 @@ public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoClos
     }
   }
 
+  /** The start's fence precedes the replica's readiness, so no later block is searched. */
+  private boolean hasOwnFirstFence(Block block) {
+    return !hasBeenReady
+        && block.hasParts()
+        && block.getParts().stream()
+            .anyMatch(
+                part ->
+                    part instanceof BodyPart.Fences(List<Fence> fences)
+                        && fences.stream()
+                            .anyMatch(
+                                fence ->
+                                    fence.previousNonce().isZero()
+                                        && fence.voterNumber() == locator.getVoterNumber()));
+  }
+
   /** Reports that the replica is ready, and so has committed this process's fence. Thread-safe. */
   public void onReplicaReady() {
+    hasBeenReady = true;
     thread.execute(history::confirmLoadTime);
   }
 
@@ -194,7 +225,7 @@ public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoClos
     boundTypes = types;
     fileRules = changed.orElse(fileRules);
     if (changed.isPresent()) {
-      storePolicy();
+      history.addPolicy(getPolicyText());
     }
     RuleSet bound = fileRules.bindTypes(types);
     if (changed.isPresent() || !bound.listUnknownTypes().equals(rules.listUnknownTypes())) {
@@ -205,9 +236,12 @@ public final class PolicyEngine implements PagePolicy, ReplicaListener, AutoClos
     }
   }
 
-  private void storePolicy() {
-    byte[] text = watcher.map(PolicyWatcher::getLoadedBytes).orElse(MANUAL_POLICY.getBytes(UTF_8));
-    history.addPolicy(fileRules.findLoadError().isPresent() ? new byte[0] : text);
+  private byte[] getPolicyText() {
+    return fileRules.findLoadError().isPresent()
+        ? new byte[0]
+        : watcher
+            .map(PolicyWatcher::getLoadedBytes)
+            .orElse(PolicyHistory.MANUAL_POLICY.getBytes(UTF_8));
   }
 
   private void processTimers() {

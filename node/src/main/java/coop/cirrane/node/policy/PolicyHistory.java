@@ -1,5 +1,6 @@
 package coop.cirrane.node.policy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
@@ -37,6 +38,9 @@ import org.slf4j.LoggerFactory;
 final class PolicyHistory {
   static final String DIRECTORY_NAME = "policies";
 
+  /** Stands for the absence of a policy, and for an unknown one. */
+  static final String MANUAL_POLICY = "version: 2\ndefault: manual\n";
+
   private static final Logger LOG = LoggerFactory.getLogger(PolicyHistory.class);
 
   /** Exceeds the longest lifetime of a proposal. */
@@ -44,6 +48,9 @@ final class PolicyHistory {
 
   /** Marks a load time that is too early if the clock was behind, since no new block checked it. */
   private static final String UNCONFIRMED_SUFFIX = ".unconfirmed";
+
+  /** The load time of what stands for the policies of a lost data directory. */
+  private static final long UNKNOWN_POLICY_TIME_MS = 0;
 
   private static final int MAX_COMPILED_COUNT = 8;
 
@@ -146,6 +153,45 @@ final class PolicyHistory {
     }
   }
 
+  boolean isEmpty() {
+    return loadTimesMs.isEmpty();
+  }
+
+  /**
+   * Like {@link #addPolicy}, for a new data directory. It can replace a lost one, and an earlier
+   * policy than the file of {@code changeTimeMs} may have left any proposal to people.
+   */
+  void addFirstPolicy(byte[] text, long changeTimeMs) {
+    long wallTimeMs = thread.getWallTimeMs();
+    long loadTimeMs = Math.clamp(changeTimeMs, UNKNOWN_POLICY_TIME_MS + 1, wallTimeMs);
+    try {
+      DurableFiles.replace(getPath(UNKNOWN_POLICY_TIME_MS), MANUAL_POLICY.getBytes(UTF_8));
+      DurableFiles.replace(getPath(loadTimeMs), text);
+    } catch (IOException e) {
+      throw createWriteError(e);
+    }
+    addLoadTime(UNKNOWN_POLICY_TIME_MS, true);
+    addLoadTime(loadTimeMs, true);
+    publishChange(OptionalLong.of(thread.getElapsedMs() - (wallTimeMs - loadTimeMs)));
+  }
+
+  /** A voter judges nothing before its first fence, so no policy from before that can be lost. */
+  void onFirstFence(long blockTimeMs) {
+    Change change = lastChange;
+    Long firstKnownMs = loadTimesMs.higher(UNKNOWN_POLICY_TIME_MS);
+    if (change != null
+        && firstKnownMs != null
+        && firstKnownMs <= blockTimeMs
+        && loadTimesMs.contains(UNKNOWN_POLICY_TIME_MS)) {
+      try {
+        deletePolicies(List.of(UNKNOWN_POLICY_TIME_MS));
+      } catch (IOException e) {
+        throw createWriteError(e);
+      }
+      publishChange(change.elapsedMs);
+    }
+  }
+
   /** Requires that the ledger has reached a block that follows this process's start. */
   void confirmLoadTime() {
     isLedgerTimeCurrent = true;
@@ -207,7 +253,7 @@ final class PolicyHistory {
     }
   }
 
-  /** The first policy also stands for the time before it, as on a new disk. */
+  /** The first policy also stands for the time before it. */
   private long findLoadTimeMs(long timeMs) {
     return requireNonNull(loadTimesMs.floor(Math.max(timeMs, loadTimesMs.first())));
   }
@@ -249,6 +295,10 @@ final class PolicyHistory {
   /** A policy that has become unreadable may have left any proposal to people. */
   private RuleSet readRules(long loadTimeMs) {
     Path path = getPath(loadTimeMs);
+    if (loadTimeMs == UNKNOWN_POLICY_TIME_MS) {
+      LOG.warn(
+          "The data directory is new, and the policy file has changed since some proposals opened. Their ballots are held until `ballots release`");
+    }
     try {
       return Files.size(path) == 0
           ? RuleSet.createManual("the policy was invalid", true)

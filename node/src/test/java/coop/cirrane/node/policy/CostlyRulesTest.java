@@ -12,6 +12,7 @@ import coop.cirrane.ledger.page.PageView;
 import coop.cirrane.node.policy.rules.RuleBudget;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -218,5 +219,68 @@ class CostlyRulesTest {
             .map(ballot -> ballot.path("proposal_id").asText())
             .toList());
     assertTrue(countBallots(flood) < 12, "ballotCount=" + countBallots(flood));
+  }
+
+  /** Returns a decided page of one proposal that reads an earlier value, and three costly ones. */
+  private List<SignedProposal> passPageDuringBackfill() throws IOException {
+    fixture.reload(
+        POLICY.replace(
+            "[{", "[{when: value.size() == 1 && current_version >= 0, vote: abstain}, {"));
+    List<SignedProposal> page = new ArrayList<>(createProposals(0, 3, 1_000));
+    page.addFirst(fixture.createProposal(1, "[1]"));
+    long number = fixture.passUnasked(page.toArray(SignedProposal[]::new));
+    fixture.hasHistoryGap = true;
+    fixture.askAboutPage(number);
+    return page;
+  }
+
+  @Test
+  void costlyLateBallotsAreCastWhileAnotherPositionAwaitsTheBackfill() throws IOException {
+    List<SignedProposal> page = passPageDuringBackfill();
+    fixture.advanceTime(30_000);
+    assertEquals(3, countBallots(page));
+    fixture.hasHistoryGap = false;
+    fixture.advanceTime(11_000);
+    assertEquals(Choice.ABSTAIN, fixture.getBallot(page.getFirst()));
+  }
+
+  /** The unsent choice keeps the page in memory. */
+  @Test
+  void aPageWithCostlyPositionsHasOneRetryAtATime() throws IOException {
+    fixture.reload(
+        POLICY
+            .replace("[{", "[{when: value.size() == 1, vote: yes}, {")
+            .replace("row > 500)", "row > 500) || current_version > 5"));
+    List<SignedProposal> page = new ArrayList<>(createProposals(0, 3, 1_000));
+    page.add(fixture.createProposal(1, "[1]"));
+    long number = fixture.passUnasked(page.toArray(SignedProposal[]::new));
+    fixture.hasHistoryGap = true;
+    fixture.acceptedPageLimit = 0;
+    fixture.askAboutPage(number);
+    fixture.advanceTime(22_000);
+    assertEquals(5 * 3, fixture.missingValueReadCount);
+  }
+
+  @Test
+  void eachPolicyThatMayHaveBeenInForceAtTheOpeningHasItsOwnBudget() throws IOException {
+    fixture.isIsolated = true;
+    Files.writeString(fixture.policyFile, POLICY + "# second");
+    fixture.chain.advanceTime(1_000);
+    fixture.restartEngine();
+    fixture.advanceTime(1_000);
+    SignedProposal proposal = fixture.createProposal(0, createValue(1_500));
+    var budget = new RuleBudget();
+    var view = new LedgerViews.BlockView(fixture.chain.getState());
+    var _ = fixture.engine.getRules().evaluate(proposal.proposal(), proposal.id(), view, budget);
+    assertTrue(
+        budget.getStepCount() > RuleBudget.MAX_STEP_COUNT / 2 && !budget.isExceeded(),
+        "stepCount=" + budget.getStepCount());
+    fixture.chain.openProposals(proposal);
+    fixture.advanceTime(1_000);
+    Files.writeString(fixture.policyFile, POLICY + "# third");
+    fixture.isIsolated = false;
+    fixture.restart();
+    fixture.advanceTime(2_000);
+    assertEquals(Choice.YES, fixture.getBallot(proposal));
   }
 }

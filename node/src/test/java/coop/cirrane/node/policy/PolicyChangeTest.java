@@ -10,10 +10,15 @@ import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.crypto.Ed25519PrivateKey;
+import coop.cirrane.ledger.InMemoryLedgerStore;
+import coop.cirrane.ledger.engine.EngineChain;
 import coop.cirrane.node.policy.ManualVoting.Result;
+import coop.cirrane.node.policy.rules.PolicyWatcher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -344,6 +349,25 @@ class PolicyChangeTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void aManualVoteDuringTheBackfillLeavesNoHold(boolean isPolicyReplaced) throws IOException {
+    String policy = APPROVE_ALL + BOARD + "rules: [{when: current_version > 0, vote: board}]";
+    fixture.reload(policy.replace("yes", "abstain"));
+    SignedProposal proposal = fixture.createProposals(1).getFirst();
+    long number = fixture.passUnasked(proposal);
+    if (isPolicyReplaced) {
+      fixture.reload("version: 2\ndefault: abstain");
+    }
+    fixture.hasHistoryGap = true;
+    fixture.askAboutPage(number);
+    Result result = fixture.castVote(proposal, Choice.NO);
+    fixture.hasHistoryGap = false;
+    fixture.advanceTime(11_000);
+    assertEquals(Choice.ABSTAIN, fixture.getBallot(proposal));
+    assertEquals(Result.UNAVAILABLE, result);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void aHoldIsReleasedAfterItsPageHasLeftTheMemory(boolean wasJudged) throws IOException {
     SignedProposal proposal = fixture.createProposals(1).getFirst();
     long number = fixture.passUnasked(proposal);
@@ -373,16 +397,63 @@ class PolicyChangeTest {
     assertEquals(Choice.BLANK, fixture.getBallot(proposal));
   }
 
-  /** Expected: no ballot. The node cannot tell this from a proposal that it has missed. */
-  @Test
-  void knownIssueANewDiskWithANewPolicyCastsABallotThatWasHeld() throws IOException {
-    SignedProposal proposal = fixture.commitProposal();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewDiskHoldsWhatOpenedBeforeTheLastChangeOfThePolicyFile(boolean isDecided)
+      throws IOException {
+    SignedProposal held = fixture.commitProposal();
+    if (isDecided) {
+      fixture.passWithoutThisNode(held);
+    }
     fixture.advanceTime(1_000);
     Files.writeString(fixture.policyFile, APPROVE_ALL);
+    fixture.policyChangeTimeMs = fixture.chain.getTimeMs();
+    SignedProposal missed = fixture.createProposals(1).getFirst();
+    fixture.chain.openProposals(missed);
+    fixture.chain.advanceTime(60_000);
+    fixture.chain.commitEmptyBlock();
+    fixture.isIsolated = true;
     fixture.restartWithNewDisk();
+    fixture.isIsolated = false;
+    fixture.restart();
+    fixture.advanceTime(1_000);
+    assertEquals(Map.of(missed.id(), Choice.YES), fixture.ballots);
+
+    assertTrue(fixture.releaseHold(held));
+    fixture.advanceTime(1_000);
+    assertEquals(Choice.YES, fixture.getBallot(held));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aVoterThatHasNeverRunHoldsNothingOfTheTimeBeforeItsPolicyFile(boolean hasRun)
+      throws IOException {
+    fixture.close();
+    EngineChain chain = new EngineChain(fixture.network, new InMemoryLedgerStore());
+    chain.commitFences(hasRun ? chain.listNodeIndexes() : new int[] {1, 2, 3});
+    fixture =
+        new PolicyFixture(Files.createDirectory(directory.resolve("new")), APPROVE_ALL, chain);
+    SignedProposal proposal = fixture.createProposals(1).getFirst();
+    chain.openProposals(proposal);
+    chain.advanceTime(60_000);
+    fixture.policyChangeTimeMs = chain.getTimeMs();
+    fixture.isIsolated = true;
+    fixture.restartWithNewDisk();
+    chain.commitFences(0);
+    fixture.reportBlocks();
     fixture.askAgain();
     fixture.advanceTime(1_000);
-    assertEquals(Choice.YES, fixture.getBallot(proposal));
+    assertEquals(hasRun ? Choice.BLANK : Choice.YES, fixture.getBallot(proposal));
+  }
+
+  @Test
+  void thePolicyFilesChangeTimeIgnoresAnOldModificationTime() throws IOException {
+    long earlierMs = Files.getLastModifiedTime(fixture.policyFile).toMillis();
+    Path prepared = Files.writeString(directory.resolve("prepared.yaml"), APPROVE_ALL);
+    Files.setLastModifiedTime(prepared, FileTime.fromMillis(1_000));
+    Files.move(prepared, fixture.policyFile, StandardCopyOption.REPLACE_EXISTING);
+    long changeTimeMs = PolicyWatcher.readChangeTimeMs(fixture.policyFile);
+    assertTrue(changeTimeMs >= earlierMs && changeTimeMs < Long.MAX_VALUE);
   }
 
   @Test

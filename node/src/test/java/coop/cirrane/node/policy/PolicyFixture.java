@@ -80,8 +80,8 @@ final class PolicyFixture implements AutoCloseable {
   static final String DEFERRING_POLICY =
       "version: 2\nrules: [{when: proposal_type == 'bylwa', vote: manual}]\ndefault: yes";
 
-  final EngineChain chain = EngineChain.createFenced(10, 30, 30, 30);
-  final TestNetwork network = chain.network();
+  final EngineChain chain;
+  final TestNetwork network;
   final Path policyFile;
 
   /** The choices that the replica holds. No block records them, and a restart loses them. */
@@ -101,7 +101,12 @@ final class PolicyFixture implements AutoCloseable {
 
   PolicyEngine engine;
   int journalReadCount;
+  int missingValueReadCount;
   long blockReadDurationMs;
+
+  /** The change time of {@link #policyFile} that a start on a new disk finds. */
+  long policyChangeTimeMs;
+
   boolean areOutcomesUnavailable;
 
   /** Whether no head covers the outcomes yet, so that a lookup finds none. */
@@ -144,6 +149,12 @@ final class PolicyFixture implements AutoCloseable {
   private long sequence;
 
   PolicyFixture(Path directory, String policy) throws IOException {
+    this(directory, policy, EngineChain.createFenced(10, 30, 30, 30));
+  }
+
+  PolicyFixture(Path directory, String policy, EngineChain chain) throws IOException {
+    this.chain = chain;
+    network = chain.network();
     this.directory = directory;
     policyFile = Files.writeString(directory.resolve("policy.yaml"), policy);
     storage =
@@ -304,6 +315,7 @@ final class PolicyFixture implements AutoCloseable {
             throw new HistoryUnavailableException("this node lacks the outcomes");
           }
           if (hasHistoryGap && method.getName().equals("findValueAtSize")) {
+            missingValueReadCount++;
             throw new HistoryUnavailableException("this node lacks the earlier values");
           }
           if (isHeadBehind && method.getName().equals("findDecisionIndex")) {
@@ -347,6 +359,7 @@ final class PolicyFixture implements AutoCloseable {
             new TestThread(),
             new WebhookRequest.Origin(network.genesis().ledgerId(), NODE_ID),
             Optional.of(policyFile),
+            _ -> policyChangeTimeMs,
             directory,
             new ReplicaAccess(
                 this::getState,

@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +47,20 @@ public final class PolicyWatcher {
   /** Returns the contents that the last rules were compiled from. */
   public byte[] getLoadedBytes() {
     return requireNonNull(loadedContents).bytes().array();
+  }
+
+  /**
+   * Returns the wall time from which the path has had its present contents at the latest, or {@link
+   * Long#MAX_VALUE}. Unlike the modification time, the inode's change time also follows a rename.
+   */
+  public static long readChangeTimeMs(Path path) {
+    try {
+      var targetTime = (FileTime) Files.getAttribute(path, "unix:ctime");
+      var linkTime = (FileTime) Files.getAttribute(path, "unix:ctime", LinkOption.NOFOLLOW_LINKS);
+      return Math.max(targetTime.toMillis(), linkTime.toMillis());
+    } catch (IOException _) {
+      return Long.MAX_VALUE;
+    }
   }
 
   private Contents readContents() {
