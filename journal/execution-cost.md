@@ -45,6 +45,18 @@ A record was a list of pages, each with a range of its words. It is now a flat l
 The machine's speed changed during the first run of the last row: relative to the time of the decisions, which is the same work, ranges cost 1.61 and 1.65, and pairs 1.27 and 1.28. Pairs lose 3% where a record has three words per page.
 600 real nodes sign 5,300 to 7,200 records a second, so we took them. The third column needed a second copy of the counting rule for 3%, and was dropped.
 
+## One object per word of a page
+
+Counting took about 35 ns per word: 11 to find its page, 5 for the cache miss, 12 to add its ballots and 7 for the sums. The 12 were mostly loads and checks of the page's editor, layout, marks and tally.
+A pair now names a `PageWord`, which holds those values for one word. The old and the new build ran at the same time on one core, so that both saw the same machine; their ratio then repeats within 1 to 2%.
+
+| `ChainBenchmark --replay`, us per proposal, four pairs of runs | Before | After |
+| --- | --- | --- |
+| `PageWord` | 29.8, 30.7, 31.0, 30.4 | 28.8, 28.8, 30.1, 29.1 |
+| Not kept: a word's items are padded to seven and decoded by a table, without a branch | 27.7, 30.0, 27.4, 28.7 | 27.3, 29.5, 27.0, 28.3 |
+
+The second attempt lowered decoding itself by only 0.15 of 4.3 us. Our guess that mispredicted branches dominate it was wrong.
+
 ## Cold pages
 
 A cold page was charged for its tally whether or not that was loaded. So 32 MiB held the tallies of decided pages, which only a late node touches, and evicted open pages with their terms. Indexing such a page, or any lookup by ID, then read its whole block again:

@@ -94,3 +94,16 @@ After the last restart, the comb verifier was in use after 51 s with the options
 
 A warm node that replays after a pause has no large cost either. In the replay benchmark on a busy machine, the replica had 51% of the core, the policy 12%, the compilers 11%, the collector 8% and storage 7%.
 Five sixths of the replica's time were the execution and the commit of blocks.
+
+## Loading the state of 600 voters
+
+A killed follower of the replay benchmark, with 100,000 open proposals, spent 3.9 s in its main thread. By its profile, restoring the hot tallies was a quarter of that, the terms of young pages an eighth, and executing the
+blocks that the index lacked a third. This code runs before the optimizing compiler has, so calls cost more than cache misses.
+
+| Change | Before it |
+| --- | --- |
+| A record's words and the hot pages are merged as two ascending lists | A tree iterator, two map lookups and two binary searches per record and page |
+| The terms of a page come from its block's proposals alone | The block's records were decoded too |
+| The stored blocks are executed as final ones | Each copied about 60 tallies |
+
+Together they lowered the main thread from 3.89, 3.96 and 3.82 s to 3.13, 3.41 and 3.45 s, in alternating starts from copies of one directory. They were not timed apart.

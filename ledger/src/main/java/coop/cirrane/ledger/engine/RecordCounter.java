@@ -136,7 +136,7 @@ final class RecordCounter {
           evidenceLog.addRetiredConflict(nodeIndex, number, resolved.record);
         }
       }
-      int result = resolved.addBallots(nodeIndex);
+      int result = resolved.addBallots(nodeIndex, parent.epoch().snapshot().getWeight(nodeIndex));
       ballotCount += result < 0 ? ~result : result;
       if (result < 0) {
         evidenceLog.addContradiction(

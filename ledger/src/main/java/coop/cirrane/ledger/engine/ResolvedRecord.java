@@ -8,6 +8,7 @@ import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.core.range.VoterAttestation;
 import coop.cirrane.ledger.page.PageEditor;
 import coop.cirrane.ledger.page.PageEdits;
+import coop.cirrane.ledger.page.PageWord;
 import coop.cirrane.ledger.voter.Voter;
 import java.util.Arrays;
 import java.util.Optional;
@@ -27,12 +28,12 @@ final class ResolvedRecord {
   private final RangeChoices choices;
 
   /**
-   * Each pair of a page and a word of the record with a ballot on it, in ascending order. A page
-   * that follows a number without a page is paired with that number's word.
+   * Each page's word that has a ballot of the record, in ascending order. A page that follows a
+   * number without a page is paired with blank choices, unless it starts in that number's word.
    */
-  private PageEditor[] pairPages;
+  private PageWord[] pairWords;
 
-  private int[] pairListIndexes;
+  private long[] pairChoices;
   private long[] recordedWords;
   private int pairCount;
   private int pageCount;
@@ -50,8 +51,8 @@ final class ResolvedRecord {
     this.record = record;
     choices = record.choices();
     int capacity = choices.wordCount() + choices.wordCount() / 8 + 2;
-    pairPages = previous == null ? new PageEditor[capacity] : previous.pairPages;
-    pairListIndexes = previous == null ? new int[capacity] : previous.pairListIndexes;
+    pairWords = previous == null ? new PageWord[capacity] : previous.pairWords;
+    pairChoices = previous == null ? new long[capacity] : previous.pairChoices;
     recordedWords = previous == null ? new long[0] : previous.recordedWords;
     nodeIndexes = record.attestation().listNodeIndexes(parent.epoch().snapshot());
     refusal = checkAnchor(parent, pages);
@@ -95,55 +96,62 @@ final class ResolvedRecord {
         : RecordRefusal.UNUSABLE_ANCHOR;
   }
 
-  /** A number without a page leads to the next page, whose load then pays for the lookup. */
   private void findPairs(PageEdits pages) {
     PageEditor previous = null;
     for (int index = 0; index < choices.wordCount(); index++) {
       long wordIndex = choices.getWordIndex(index);
-      long marks = ChoiceWords.markBallots(choices.getWord(index));
+      long word = choices.getWord(index);
+      long marks = ChoiceWords.markBallots(word);
       do {
-        long number = ChoiceWords.getFirstNumber(wordIndex, marks);
-        PageEditor page = pages.findRecentPage(number);
-        if (page == null) {
-          page =
-              previous != null && number <= previous.layout().lastNumber()
-                  ? previous
-                  : pages.findPage(number);
-          hasNumberWithoutPage |= page == null || page.layout().firstNumber() > number;
-          if (page == null) {
+        PageWord target = pages.findRecentWord(wordIndex, marks);
+        if (target == null) {
+          target = findWord(pages, previous, ChoiceWords.getFirstNumber(wordIndex, marks));
+          if (target == null) {
             return;
           }
+          if (target.wordIndex != wordIndex) {
+            word = 0;
+            marks = 0;
+          }
         }
-        addPair(page, index, page.equals(previous) ? 0 : 1);
+        addPair(target, word, target.page.equals(previous) ? 0 : 1);
         if (load > RecordBudget.OPEN_LIMITS.load()
             || coldLoad > RecordBudget.OPEN_LIMITS.coldLoad()) {
           refusal = RecordRefusal.TOO_LARGE;
           return;
         }
-        previous = page;
-        marks &= page.layout().markLaterNumbers(wordIndex);
+        previous = target.page;
+        marks &= target.laterMarks;
       } while (marks != 0);
     }
   }
 
+  /** A number without a page leads to the next page, whose load then pays for the lookup. */
+  private @Nullable PageWord findWord(PageEdits pages, @Nullable PageEditor previous, long number) {
+    PageEditor page =
+        previous != null && number <= previous.layout().lastNumber()
+            ? previous
+            : pages.findPage(number);
+    hasNumberWithoutPage |= page == null || page.layout().firstNumber() > number;
+    return page == null ? null : pages.getWord(page, number);
+  }
+
   /** {@code newPageCount} is 0 or 1. No predictor could foresee a branch on it. */
-  private void addPair(PageEditor page, int listIndex, int newPageCount) {
-    if (pairCount == pairPages.length) {
-      pairPages = Arrays.copyOf(pairPages, 2 * pairCount);
-      pairListIndexes = Arrays.copyOf(pairListIndexes, 2 * pairCount);
+  private void addPair(PageWord target, long word, int newPageCount) {
+    if (pairCount == pairWords.length) {
+      pairWords = Arrays.copyOf(pairWords, 2 * pairCount);
+      pairChoices = Arrays.copyOf(pairChoices, 2 * pairCount);
     }
-    pairPages[pairCount] = page;
-    pairListIndexes[pairCount++] = listIndex;
+    pairWords[pairCount] = target;
+    pairChoices[pairCount++] = word;
     pageCount += newPageCount;
-    int pageLoad = newPageCount * page.getLoad();
-    int pageColdLoad = page.isHot() ? 0 : pageLoad;
-    load += pageLoad;
-    coldLoad += pageColdLoad;
-    if (!page.isCharged()) {
-      unchargedLoad += pageLoad;
-      unchargedColdLoad += pageColdLoad;
+    load += newPageCount * target.load;
+    coldLoad += newPageCount * target.coldLoad;
+    if (!target.page.isCharged()) {
+      unchargedLoad += newPageCount * target.load;
+      unchargedColdLoad += newPageCount * target.coldLoad;
     }
-    firstDeadlineMs = Math.min(firstDeadlineMs, page.layout().firstDeadlineMs());
+    firstDeadlineMs = Math.min(firstDeadlineMs, target.firstDeadlineMs);
   }
 
   /** Returns what the record takes from a block that has no other input. */
@@ -173,8 +181,9 @@ final class ResolvedRecord {
       @Nullable RecordRefusal found, boolean isLate, long timestampMs) {
     long deadlineMs = firstDeadlineMs < timestampMs ? Long.MAX_VALUE : firstDeadlineMs;
     for (int pair = 0; firstDeadlineMs < timestampMs && pair < pairCount; pair++) {
-      if (pair == 0 || !pairPages[pair].equals(pairPages[pair - 1])) {
-        deadlineMs = Math.min(deadlineMs, pairPages[pair].layout().findNextDeadlineMs(timestampMs));
+      PageEditor page = pairWords[pair].page;
+      if (pair == 0 || !page.equals(pairWords[pair - 1].page)) {
+        deadlineMs = Math.min(deadlineMs, page.layout().findNextDeadlineMs(timestampMs));
       }
     }
     return new RecordAssessment(
@@ -197,9 +206,8 @@ final class ResolvedRecord {
     PageEditor.Gain gain = PageEditor.Gain.NONE;
     // The newest proposals are the likeliest to be open.
     for (int pair = pairCount - 1; pair >= 0; pair--) {
-      PageEditor page = pairPages[pair];
-      if (gain == PageEditor.Gain.NONE || page.hasOpenProposals()) {
-        PageEditor.Gain found = page.findGain(nodeIndex, getWordIndex(pair), getWord(pair));
+      if (gain == PageEditor.Gain.NONE || pairWords[pair].page.hasOpenProposals()) {
+        PageEditor.Gain found = pairWords[pair].findGain(nodeIndex, pairChoices[pair]);
         if (found == PageEditor.Gain.OPEN) {
           return found;
         }
@@ -209,31 +217,22 @@ final class ResolvedRecord {
     return gain;
   }
 
-  private long getWordIndex(int pair) {
-    return choices.getWordIndex(pairListIndexes[pair]);
-  }
-
-  private long getWord(int pair) {
-    return choices.getWord(pairListIndexes[pair]);
-  }
-
   /** Returns the highest number at which the record contradicts the signer's tally, or -1. */
   long findContradiction(int nodeIndex) {
-    return findLastNumber(
-        pair -> pairPages[pair].markContradictions(nodeIndex, getWordIndex(pair), getWord(pair)));
+    return findLastNumber(pair -> pairWords[pair].markContradictions(nodeIndex, pairChoices[pair]));
   }
 
   /** Returns the highest number at which a new ballot differs from a retired key's, or -1. */
   long findRetiredConflict(int nodeIndex) {
     return findLastNumber(
-        pair -> pairPages[pair].markRetiredConflicts(nodeIndex, getWordIndex(pair), getWord(pair)));
+        pair -> pairWords[pair].markRetiredConflicts(nodeIndex, pairChoices[pair]));
   }
 
   private long findLastNumber(IntToLongFunction markPair) {
     for (int pair = pairCount - 1; pair >= 0; pair--) {
       long marks = markPair.applyAsLong(pair);
       if (marks != 0) {
-        return ChoiceWords.getLastNumber(getWordIndex(pair), marks);
+        return ChoiceWords.getLastNumber(pairWords[pair].wordIndex, marks);
       }
     }
     return -1;
@@ -246,23 +245,22 @@ final class ResolvedRecord {
 
   void chargePages() {
     for (int pair = 0; unchargedLoad > 0 && pair < pairCount; pair++) {
-      pairPages[pair].markCharged();
+      pairWords[pair].page.markCharged();
     }
   }
 
-  /** Returns the result of {@link PageEditor#addBallots} for all words together. */
-  int addBallots(int nodeIndex) {
+  /** Returns the result of {@link PageWord#addBallots} for all words together. */
+  int addBallots(int nodeIndex, long weight) {
     // Nearly each page misses the CPU's caches. In a loop without other branches, these overlap.
     recordedWords = Longs.ensureCapacity(recordedWords, pairCount, pairCount);
     for (int pair = 0; pair < pairCount; pair++) {
-      recordedWords[pair] = pairPages[pair].findRecordedWord(nodeIndex, getWordIndex(pair));
+      recordedWords[pair] = pairWords[pair].getRecordedWord(nodeIndex);
     }
     int addedCount = 0;
     int sign = 0;
     for (int pair = 0; pair < pairCount; pair++) {
       int result =
-          pairPages[pair].addBallots(
-              nodeIndex, getWordIndex(pair), getWord(pair), recordedWords[pair]);
+          pairWords[pair].addBallots(nodeIndex, weight, pairChoices[pair], recordedWords[pair]);
       sign |= result >> 31;
       addedCount += result ^ (result >> 31);
     }

@@ -1,8 +1,5 @@
 package coop.cirrane.ledger.page;
 
-import static coop.cirrane.core.range.ChoiceWords.markBallots;
-import static coop.cirrane.core.range.ChoiceWords.markConflicts;
-import static coop.cirrane.core.range.ChoiceWords.selectChoices;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -46,11 +43,10 @@ public final class PageEditor implements PageView {
   private boolean ownsTally;
   private boolean needsTurn;
   private boolean isCharged;
-  private int ballotCount;
-  private int openBallotCount;
+  private boolean hasNewBallots;
 
-  /** By word, the marks of the new ballots. Null until the first. */
-  private long @Nullable [] addedMarks;
+  /** Empty until a record needs one, and then null for each word that none has needed. */
+  private @Nullable PageWord[] words = new PageWord[0];
 
   PageEditor(PageTable table, Page base, long timestampMs) {
     this.table = table;
@@ -150,100 +146,55 @@ public final class PageEditor implements PageView {
 
   /** Returns whether this block's inputs may have made a proposal decidable. */
   public boolean needsTurn() {
-    return (needsTurn || openBallotCount > 0) && hasOpenProposals();
+    boolean hasChanged = needsTurn;
+    for (PageWord word : words) {
+      hasChanged |= word != null && word.hasNewOpenBallots();
+    }
+    return hasChanged && hasOpenProposals();
   }
 
-  /**
-   * Examines one word of a record. In this and the next methods, {@code wordIndex} is at most that
-   * of the page's last number, and ballots on other pages are ignored.
-   */
-  public Gain findGain(int nodeIndex, long wordIndex, long choices) {
-    if (wordIndex < firstWordIndex) {
-      return Gain.NONE;
+  /** Returns the word with {@code wordIndex}, which must hold a number of this page. */
+  PageWord getWord(long wordIndex) {
+    int word = checkWord(wordIndex);
+    if (words.length == 0) {
+      words = new PageWord[layout.wordCount()];
     }
-    int word = (int) (wordIndex - firstWordIndex);
-    long added = selectNew(choices, getUnexpiredMarks()[word], getTally().getWord(nodeIndex, word));
-    if (selectChoices(added, base.getOpenMarks()[word]) != 0) {
-      return Gain.OPEN;
+    PageWord found = words[word];
+    if (found == null) {
+      found = new PageWord(this, word);
+      words[word] = found;
     }
-    return added != 0 ? Gain.LATE : Gain.NONE;
+    return found;
   }
 
-  /** Returns the marks at which {@code choices} contradict a counted ballot. */
-  public long markContradictions(int nodeIndex, long wordIndex, long choices) {
-    int word = (int) (wordIndex - firstWordIndex);
-    return wordIndex < firstWordIndex
-        ? 0
-        : markConflicts(choices, getTally().getWord(nodeIndex, word)) & getUnexpiredMarks()[word];
-  }
-
-  /** Returns the marks at which a new ballot differs from a retired key's. */
-  public long markRetiredConflicts(int nodeIndex, long wordIndex, long choices) {
-    long[] retired = wordIndex < firstWordIndex ? null : getTally().findRetiredRow(nodeIndex);
-    if (retired == null) {
-      return 0;
-    }
-    int word = (int) (wordIndex - firstWordIndex);
-    return markConflicts(
-        selectNew(choices, getUnexpiredMarks()[word], getTally().getWord(nodeIndex, word)),
-        retired[word]);
-  }
-
-  /** Like {@link #getRecordedWord}, but returns blanks for a word before the page. */
-  public long findRecordedWord(int nodeIndex, long wordIndex) {
-    int word = (int) (wordIndex - firstWordIndex);
-    return wordIndex < firstWordIndex ? 0 : getTally().getWord(nodeIndex, word);
-  }
-
-  /**
-   * Adds the ballots that the tally lacks, and returns their number. The result is its bitwise
-   * complement if the word also contradicts a counted ballot. {@code recorded} is the result of
-   * {@link #findRecordedWord}.
-   */
-  public int addBallots(int nodeIndex, long wordIndex, long choices, long recorded) {
-    if (wordIndex < firstWordIndex) {
-      return 0;
-    }
-    int word = (int) (wordIndex - firstWordIndex);
-    long offered = selectChoices(choices, getUnexpiredMarks()[word]);
-    long repeated = selectChoices(offered, markBallots(recorded));
-    long added = offered ^ repeated;
-    int addedCount = Long.bitCount(markBallots(added));
-    if (addedCount > 0) {
-      getOwnedTally().addBallots(nodeIndex, word, added);
-      addedMarks = addedMarks != null ? addedMarks : new long[layout.wordCount()];
-      addedMarks[word] |= markBallots(added);
-      ballotCount += addedCount;
-      openBallotCount += Long.bitCount(markBallots(added) & base.getOpenMarks()[word]);
-    }
-    return selectChoices(recorded, markBallots(offered)) == repeated ? addedCount : ~addedCount;
+  /** Returns the block's own tally, to which the caller must add a ballot. */
+  PageTally startAddingBallots() {
+    hasNewBallots = true;
+    return getOwnedTally();
   }
 
   /** Returns whether the tally has ballots that its row and earlier blocks lack. */
   boolean hasNewBallots() {
-    return ballotCount > 0;
+    return hasNewBallots;
   }
 
-  /** Requires {@link #hasNewBallots}. */
   BitSet listVotedPositions() {
-    long[] marks = requireNonNull(addedMarks);
     BitSet positions = new BitSet();
-    for (int word = 0; word < marks.length; word++) {
-      for (long rest = marks[word]; rest != 0; ) {
-        long number = ChoiceWords.getFirstNumber(firstWordIndex + word, rest);
+    for (PageWord word : words) {
+      for (long rest = word == null ? 0 : word.addedMarks; rest != 0; rest &= rest - 1) {
+        long number = ChoiceWords.getFirstNumber(requireNonNull(word).wordIndex, rest);
         positions.set((int) (number - layout.firstNumber()));
-        rest ^= ChoiceWords.getMark(number);
       }
     }
     return positions;
   }
 
   int countLateBallots() {
-    return ballotCount - openBallotCount;
-  }
-
-  static long selectNew(long choices, long unexpiredMarks, long recorded) {
-    return selectChoices(choices, unexpiredMarks & ~markBallots(recorded));
+    int count = 0;
+    for (PageWord word : words) {
+      count += word == null ? 0 : word.lateBallotCount;
+    }
+    return count;
   }
 
   public boolean isWithdrawn(int position) {
@@ -288,7 +239,7 @@ public final class PageEditor implements PageView {
     unexpiredMarks = null;
   }
 
-  private long[] getUnexpiredMarks() {
+  long[] getUnexpiredMarks() {
     if (unexpiredMarks == null) {
       unexpiredMarks = layout().markUnexpired(timestampMs);
     }
@@ -296,7 +247,7 @@ public final class PageEditor implements PageView {
   }
 
   @CanIgnoreReturnValue
-  private PageTally getTally() {
+  PageTally getTally() {
     return tally != null && !tally.isReplaced() ? tally : loadTally();
   }
 

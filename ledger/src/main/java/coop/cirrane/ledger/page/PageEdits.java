@@ -10,6 +10,7 @@ import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.range.ChoiceWords;
 import coop.cirrane.ledger.quota.OpenUsage;
 import coop.cirrane.ledger.state.BatchContents;
 import coop.cirrane.ledger.state.Overlay;
@@ -49,8 +50,8 @@ public final class PageEdits {
 
   private long[] lastNumbers = new long[16];
 
-  /** Direct-mapped by a number that was found on the page. Empty until a page is found. */
-  private @Nullable PageEditor[] recentPages = new PageEditor[0];
+  /** Direct-mapped by a number that was found in the word. Empty until a word is found. */
+  private @Nullable PageWord[] recentWords = new PageWord[0];
 
   private boolean hasColdPage;
   private final NavigableMap<Long, Page> nextPages = new TreeMap<>();
@@ -68,29 +69,32 @@ public final class PageEdits {
     usage = new OpenUsage.Editor(parent.usage());
   }
 
-  /** Returns the parent's page that holds {@code number}, or else the next one, or null. */
-  public @Nullable PageEditor findPage(long number) {
-    PageEditor page = findOrLoadPage(number);
-    if (page != null) {
-      if (recentPages.length == 0) {
-        recentPages = new PageEditor[RECENT_SLOT_COUNT];
-      }
-      recentPages[getRecentSlot(number)] = page;
-    }
-    return page;
+  /** Returns the word that holds the lowest of {@code marks} if that needs no search, or null. */
+  public @Nullable PageWord findRecentWord(long wordIndex, long marks) {
+    int slot = getRecentSlot(ChoiceWords.getFirstNumber(wordIndex, marks));
+    PageWord word = slot < recentWords.length ? recentWords[slot] : null;
+    return word != null && word.wordIndex == wordIndex && (word.marks & marks & -marks) != 0
+        ? word
+        : null;
   }
 
-  /** Returns the page that holds {@code number} if that needs no search, or else null. */
-  public @Nullable PageEditor findRecentPage(long number) {
-    PageEditor page = recentPages.length == 0 ? null : recentPages[getRecentSlot(number)];
-    return page != null && page.layout().containsNumber(number) ? page : null;
+  /** Returns the word of {@code page} with {@code number}, or its first for an earlier number. */
+  public PageWord getWord(PageEditor page, long number) {
+    long pageNumber = Math.max(number, page.layout().firstNumber());
+    PageWord word = page.getWord(ChoiceWords.getWordIndex(pageNumber));
+    if (recentWords.length == 0) {
+      recentWords = new PageWord[RECENT_SLOT_COUNT];
+    }
+    recentWords[getRecentSlot(pageNumber)] = word;
+    return word;
   }
 
   private static int getRecentSlot(long number) {
     return (int) (number >>> 4) & (RECENT_SLOT_COUNT - 1);
   }
 
-  private @Nullable PageEditor findOrLoadPage(long number) {
+  /** Returns the parent's page that holds {@code number}, or else the next one, or null. */
+  public @Nullable PageEditor findPage(long number) {
     int index = findIndex(number);
     if (index < editors.size() && editors.get(index).layout().firstNumber() <= number) {
       return editors.get(index);

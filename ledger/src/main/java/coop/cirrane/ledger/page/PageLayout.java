@@ -71,8 +71,9 @@ public final class PageLayout implements Encodable {
     return lastNumber;
   }
 
-  boolean containsNumber(long number) {
-    return number >= firstNumber && number <= lastNumber;
+  /** Returns the marks of the page's numbers in one of its words. */
+  long getMarks(int word) {
+    return allMarks[word];
   }
 
   /** Returns the marks above the last number. Requires a word that is not above the last one. */

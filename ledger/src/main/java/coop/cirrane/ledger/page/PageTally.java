@@ -184,11 +184,11 @@ final class PageTally {
     return retiredRows.isEmpty() ? null : retiredRows.get(voterNumbers[nodeIndex]);
   }
 
-  /** Requires that the tally is blank at each ballot of {@code choices}. */
-  void addBallots(int nodeIndex, int word, long choices) {
+  /** Requires the node's {@code weight}, and a blank at each ballot of {@code choices}. */
+  void addBallots(int nodeIndex, long weight, int word, long choices) {
     cells[nodeIndex * wordCount + word] |= choices;
     if (hasSums) {
-      addWeight(word, choices, snapshot.getWeight(nodeIndex));
+      addWeight(word, choices, weight);
     }
   }
 

@@ -9,7 +9,8 @@ import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.range.RangeChoices;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.ledger.state.StateContext;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -35,7 +36,11 @@ final class TallyReplay {
         startedPages.put(page.layout.lastNumber(), page);
       }
       applyRecords(
-          context, startedPages, snapshot, block.header().timestampMs(), block.listRecords());
+          context,
+          startedPages.values(),
+          snapshot,
+          block.header().timestampMs(),
+          block.listRecords());
     }
   }
 
@@ -62,35 +67,55 @@ final class TallyReplay {
     return block.get();
   }
 
+  /** A page as one block sees it. */
+  private record Target(PageTally tally, long firstWordIndex, long[] unexpiredMarks) {
+    long getEndWordIndex() {
+      return firstWordIndex + unexpiredMarks.length;
+    }
+  }
+
   private static void applyRecords(
       StateContext context,
-      NavigableMap<Long, Page> pages,
+      Collection<Page> pages,
       Snapshot snapshot,
       long timestampMs,
       List<RangeRecord> records) {
-    Map<Page, long[]> marksByPage = new HashMap<>();
+    List<Target> targets = new ArrayList<>();
+    for (Page page : pages) {
+      targets.add(
+          new Target(
+              page.getTally(context.table, snapshot),
+              page.layout.firstWordIndex(),
+              page.layout.markUnexpired(timestampMs)));
+    }
+    Target[] sorted = targets.toArray(Target[]::new);
     for (RangeRecord record : records) {
-      RangeChoices choices = record.choices();
-      int[] nodeIndexes = record.attestation().listNodeIndexes(snapshot);
-      for (Page page : pages.tailMap(choices.firstNumber()).values()) {
-        if (page.layout.firstNumber() > choices.lastNumber()) {
-          break;
-        }
-        long[] marks =
-            marksByPage.computeIfAbsent(page, _ -> page.layout.markUnexpired(timestampMs));
-        PageTally tally = page.getTally(context.table, snapshot);
-        long firstWordIndex = page.layout.firstWordIndex();
-        int toIndex = choices.findListIndex(firstWordIndex + marks.length);
-        for (int index = choices.findListIndex(firstWordIndex); index < toIndex; index++) {
-          int word = (int) (choices.getWordIndex(index) - firstWordIndex);
-          for (int nodeIndex : nodeIndexes) {
-            tally.addBallots(
-                nodeIndex,
-                word,
-                PageEditor.selectNew(
-                    choices.getWord(index), marks[word], tally.getWord(nodeIndex, word)));
-          }
-        }
+      for (int nodeIndex : record.attestation().listNodeIndexes(snapshot)) {
+        applyChoices(sorted, nodeIndex, snapshot.getWeight(nodeIndex), record.choices());
+      }
+    }
+  }
+
+  /** Merges two ascending lists. Neighboring pages can share a word. */
+  private static void applyChoices(
+      Target[] targets, int nodeIndex, long weight, RangeChoices choices) {
+    int firstTarget = 0;
+    for (int index = 0; index < choices.wordCount(); index++) {
+      long wordIndex = choices.getWordIndex(index);
+      while (firstTarget < targets.length && targets[firstTarget].getEndWordIndex() <= wordIndex) {
+        firstTarget++;
+      }
+      for (int next = firstTarget;
+          next < targets.length && targets[next].firstWordIndex <= wordIndex;
+          next++) {
+        Target target = targets[next];
+        int word = (int) (wordIndex - target.firstWordIndex);
+        long recorded = target.tally.getWord(nodeIndex, word);
+        target.tally.addBallots(
+            nodeIndex,
+            weight,
+            word,
+            PageWord.selectNew(choices.getWord(index), target.unexpiredMarks[word], recorded));
       }
     }
   }

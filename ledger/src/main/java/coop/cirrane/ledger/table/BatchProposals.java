@@ -5,7 +5,6 @@ import com.google.common.collect.Iterables;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
-import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.proposal.SignedProposal;
 import java.util.List;
@@ -26,13 +25,7 @@ public final class BatchProposals {
   /** Like {@link #read}, given the rows of one state. */
   public static Optional<List<SignedProposal>> readFromTable(StateReader table, Block block) {
     if (block.hasParts()) {
-      ImmutableList.Builder<SignedProposal> proposals = ImmutableList.builder();
-      for (BodyPart part : block.getParts()) {
-        if (part instanceof BodyPart.Proposals(List<SignedProposal> inputs)) {
-          proposals.addAll(inputs);
-        }
-      }
-      return Optional.of(proposals.build());
+      return Optional.of(block.getEncodedBody().readProposals());
     }
     BlockBody body = block.getBody();
     if (body.carryOverCount() == 0) {

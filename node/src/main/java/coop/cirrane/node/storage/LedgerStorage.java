@@ -348,7 +348,7 @@ public final class LedgerStorage implements Closeable {
 
   private void replayBlock(ArchivedBlock archived, String description) {
     try {
-      ledger.commit(ledger.execute(ledger.getFinalizedState(), archived.block()), archived.head());
+      ledger.commit(ledger.executeFinal(archived.block()), archived.head());
     } catch (InvalidBlockException e) {
       throw new StorageException(description + " does not continue the ledger of this genesis", e);
     }
