@@ -152,7 +152,11 @@ public final class CirraneNode implements AutoCloseable {
                 : RemoteSigner.connect(config.signer(), tlsKey, genesis, this::fail));
     identity =
         new NodeIdentity(
-            config.nodeId(), signer.getEd25519Key(), signer.getBlsKey(), tlsKey.computeKeyHash());
+            config.nodeId(),
+            signer.getEd25519Key(),
+            signer.getBlsKey(),
+            tlsKey.computeKeyHash(),
+            tlsKey.trustsKeysBefore(signer.getEd25519Key()));
     storage = resources.add(LedgerStorage.open(directory.getRoot(), genesis, scheme, this::fail));
     resources.add(ArchiveTier.start(storage, scheme, config.archive(), meterRegistry));
     BlockLog blockLog = resources.add(new BlockLog(directory.getBlockLogDirectory()));

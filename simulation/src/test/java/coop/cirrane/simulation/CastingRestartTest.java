@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -228,6 +229,28 @@ class CastingRestartTest extends CastingClusterTest {
     rotated.takeOverDisk(old);
     rotated.start();
     assertRecorded(Choice.NO, rotated, proposals);
+  }
+
+  /** The later policy stands for an operator who has to vote again. */
+  @ParameterizedTest(name = "trustsOldKeys={0}")
+  @CsvSource({"true, NO", "false, ABSTAIN"})
+  void aLostDiskAndAKeyChangeLoseNoBallotUnderTrustedKeys(boolean trustsOldKeys, Choice expected) {
+    startCluster(7);
+    SimulatedNode old = cluster.getNode(6);
+    setChoice(Choice.NO, 6);
+    List<SignedProposal> proposals = openPages(3, 5, LIFETIME);
+    setChoice(Choice.BLANK, 4, 5);
+    proposals.addAll(openPages(3, 5, LIFETIME));
+    assertRecorded(Choice.NO, old, proposals);
+    old.crash();
+    SimulatedNode rotated = addNodeWithNewKeys(old);
+    client.submitNode(rotated, 10, LIFETIME);
+    runUntilEpoch(1);
+    rotated.setTrustsOldKeys(trustsOldKeys);
+    rotated.wipeDisk();
+    setChoice(Choice.ABSTAIN, rotated.getIndex());
+    rotated.start();
+    assertRecorded(expected, rotated, proposals);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package coop.cirrane.cli.ceremony;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coop.cirrane.cli.ExitCode;
 import coop.cirrane.cli.Output;
@@ -22,6 +24,17 @@ import picocli.CommandLine.Parameters;
 /** Prints the key and value of a membership_change proposal. It contacts no node. */
 @Command(name = "membership", description = "Produce the value of a membership_change proposal.")
 public final class MembershipCommand {
+  private static final String OLD_KEYS_HELP =
+      "Pass 'stolen' if someone else may have had any signing key that the node has used in the"
+          + " last 31 days, and else 'trusted'. With 'trusted' the node casts all of its recorded"
+          + " ballots again, and with 'stolen' only those that its own disk holds.";
+
+  /** No default is right: one would lose the member's votes, and the other cast a thief's. */
+  enum OldKeys {
+    TRUSTED,
+    STOLEN
+  }
+
   @Mixin private Output output;
 
   @Command(name = "add-member", description = "Add a member, without its nodes.")
@@ -64,11 +77,20 @@ public final class MembershipCommand {
               required = true,
               paramLabel = "DIRECTORY",
               description = "Receives the new signing.key and tls.key.")
-          Path directory)
+          Path directory,
+      @Option(
+              names = "--old-keys",
+              paramLabel = "trusted|stolen",
+              description = "Required. " + OLD_KEYS_HELP)
+          @Nullable OldKeys oldKeys)
       throws IOException {
     Limits.checkIdentifier("NODE_ID", nodeId);
+    checkArgument(oldKeys != null, "--old-keys is required. %s", OLD_KEYS_HELP);
     SigningKeys keys = SigningKeys.generate();
     TlsKey tlsKey = TlsKey.generate();
+    if (oldKeys == OldKeys.TRUSTED) {
+      tlsKey = tlsKey.withTrustedKeysBefore(keys.toEd25519Key().getPublicKey());
+    }
     keys.write(directory.resolve(NodeConfig.SIGNING_KEY_FILE_NAME));
     tlsKey.write(directory.resolve(NodeConfig.TLS_KEY_FILE_NAME));
     ObjectNode value = createValue("update_node", nodeId);

@@ -7,6 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coop.cirrane.core.json.Json;
+import coop.cirrane.crypto.Ed25519PublicKey;
+import coop.cirrane.node.config.NodeConfig;
+import coop.cirrane.node.config.SigningKeys;
+import coop.cirrane.node.config.TlsKey;
 import coop.cirrane.node.runtime.Resources;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -243,7 +247,37 @@ class CeremonyTest {
     assertError(
         "file exists",
         runCommand(
-            2, "membership", "rotate-keys", "n0", "--output-dir", fixture.getNodeDirectory(0)));
+            2,
+            "membership",
+            "rotate-keys",
+            "n0",
+            "--old-keys",
+            "stolen",
+            "--output-dir",
+            fixture.getNodeDirectory(0)));
     assertEquals(key, Files.readString(keyFile));
+  }
+
+  @Test
+  void aRotationNeedsAStatementOnTheOldKeysAndBindsItToTheNewOne() throws IOException {
+    Path root = fixture.getNodeDirectory(0);
+    assertError(
+        "--old-keys is required",
+        runCommand(2, "membership", "rotate-keys", "n0", "--output-dir", root.resolve("trusted")));
+    Ed25519PublicKey oldKey = readSigningKey(root);
+    for (String statement : List.of("trusted", "stolen")) {
+      Path next = root.resolve(statement);
+      runCommand(
+          0, "membership", "rotate-keys", "n0", "--old-keys", statement, "--output-dir", next);
+      TlsKey tlsKey = TlsKey.read(next.resolve(NodeConfig.TLS_KEY_FILE_NAME));
+      assertEquals(statement.equals("trusted"), tlsKey.trustsKeysBefore(readSigningKey(next)));
+      assertFalse(tlsKey.trustsKeysBefore(oldKey));
+    }
+  }
+
+  private static Ed25519PublicKey readSigningKey(Path keyDirectory) throws IOException {
+    return SigningKeys.read(keyDirectory.resolve(NodeConfig.SIGNING_KEY_FILE_NAME))
+        .toEd25519Key()
+        .getPublicKey();
   }
 }

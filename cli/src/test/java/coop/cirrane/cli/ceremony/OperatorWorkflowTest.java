@@ -16,6 +16,7 @@ import coop.cirrane.client.CirraneClient;
 import coop.cirrane.client.ClientContext;
 import coop.cirrane.consensus.ReplicaStatus;
 import coop.cirrane.consensus.protocol.Message;
+import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Epoch;
@@ -32,6 +33,7 @@ import coop.cirrane.core.vote.VoteKind;
 import coop.cirrane.crypto.BlsSignature;
 import coop.cirrane.crypto.NativeSignatureScheme;
 import coop.cirrane.ledger.engine.EngineState;
+import coop.cirrane.ledger.page.PageView;
 import coop.cirrane.ledger.voter.Voter;
 import coop.cirrane.node.CirraneNode;
 import coop.cirrane.node.NodeHost;
@@ -182,8 +184,15 @@ class OperatorWorkflowTest {
   }
 
   private void rotateKeys(int index) throws IOException {
+    installNewKeys(index);
+    startNode(index);
+    waitUntilReady(index);
+  }
+
+  /** Leaves the node stopped. */
+  private void installNewKeys(int index) throws IOException {
     Path newKeys = directory.resolve("new-keys-" + index);
-    changeMembership("rotate-keys", "n" + index, "--output-dir", newKeys);
+    changeMembership("rotate-keys", "n" + index, "--old-keys", "trusted", "--output-dir", newKeys);
     waitForStatus(index, status -> status.phase() == ReplicaStatus.Phase.OBSERVING);
     nodes.get(index).close();
     for (String name : List.of(NodeConfig.SIGNING_KEY_FILE_NAME, NodeConfig.TLS_KEY_FILE_NAME)) {
@@ -192,8 +201,35 @@ class OperatorWorkflowTest {
           fixture.getNodeDirectory(index).resolve(name),
           StandardCopyOption.REPLACE_EXISTING);
     }
-    startNode(index);
-    waitUntilReady(index);
+  }
+
+  private Choice getRecordedChoice(int nodeIndex, long number) {
+    CompletableFuture<Choice> choice = new CompletableFuture<>();
+    nodes
+        .get(0)
+        .runOnReplica(
+            _ -> {
+              PageView page =
+                  ((EngineState) nodes.get(0).getLedger().getFinalizedState())
+                      .findPage(number)
+                      .orElseThrow();
+              choice.complete(
+                  page.getRecordedChoice(nodeIndex, (int) (number - page.layout().firstNumber())));
+            });
+    return choice.orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
+  }
+
+  @Test
+  void aRotationOfTrustedKeysRestoresTheBallotsOfALostDisk() throws IOException {
+    installNewKeys(1);
+    waitForStatus(0, status -> status.epoch() == 1);
+    assertEquals(Choice.BLANK, getRecordedChoice(1, 0), "the ballot on the rotation itself");
+    LedgerStorage.deleteDirectory(readConfig(1).dataDirectory());
+    Files.writeString(
+        fixture.getNodeDirectory(1).resolve("approve.yaml"), "version: 2\ndefault: no\n");
+    startNode(1);
+    waitUntil("node 1 votes again", () -> getRecordedChoice(1, 0) != Choice.BLANK);
+    assertEquals(Choice.YES, getRecordedChoice(1, 0));
   }
 
   @Test

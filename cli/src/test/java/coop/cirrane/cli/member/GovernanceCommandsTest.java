@@ -501,7 +501,12 @@ class GovernanceCommandsTest {
             List.of("remove-node", "node-4"),
             List.of("change-address", "node-4", "host:1"),
             List.of(
-                "rotate-keys", "node-4", "--output-dir", directory.resolve("keys").toString()))) {
+                "rotate-keys",
+                "node-4",
+                "--old-keys",
+                "trusted",
+                "--output-dir",
+                directory.resolve("keys").toString()))) {
       String value =
           CommandResult.runCommand("membership", command).assertExitCode(0).get("value").toString();
       assertContains(

@@ -27,7 +27,8 @@ import java.util.function.Supplier;
  * Fills {@link OwnChoices}. The policy is asked about a new page before its block is final, or at
  * its commit. A lagging node asks only about the proposals that stay open. Every other page, such
  * as all those from before the start, is visited once by a scan of the final state: where the tally
- * is blank, the choice comes from the journal, and else from the policy.
+ * is blank, the choice comes from the journal, else from a voided ballot under trusted keys, and
+ * else from the policy.
  */
 final class ChoiceCollector {
   private static final int OPEN_PAGES_PER_STEP = 64;
@@ -300,6 +301,9 @@ final class ChoiceCollector {
     if (view != null) {
       PageChoices page = choices.getOrCreateFinalPage(view);
       journaled.choices().ifPresent(page::overwrite);
+      if (epoch.context().replica.identity().trustsOldKeys()) {
+        page.fillBlanksWithVoided(view, epoch.getSelfIndex());
+      }
       onImported.accept(page, view);
       choices.settlePage(page, finalized, epoch.getSelfIndex());
     }

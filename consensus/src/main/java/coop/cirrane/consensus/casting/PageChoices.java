@@ -106,6 +106,14 @@ final class PageChoices {
     }
   }
 
+  /** Adds the node's choices that a key change has voided on {@code page}, on blank numbers. */
+  void fillBlanksWithVoided(PageView page, int nodeIndex) {
+    for (int offset = 0; offset < words.length; offset++) {
+      long voided = page.getRetiredWord(nodeIndex, firstWordIndex + offset);
+      words[offset] |= selectChoices(voided, ~markBallots(words[offset]) & markNumbers(offset));
+    }
+  }
+
   /** Adds {@code journaled}, which bind the signer, in place of any other choices. */
   void overwrite(RangeChoices journaled) {
     for (int offset = 0; offset < words.length; offset++) {

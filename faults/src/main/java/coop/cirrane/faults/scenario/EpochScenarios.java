@@ -207,7 +207,14 @@ final class EpochScenarios {
     Path newKeys = Files.createTempDirectory(configDirectory, "new-keys");
     JsonNode change =
         LocalNetwork.runCommand(
-            List.of("membership", "rotate-keys", nodeId, "--output-dir", newKeys.toString()));
+            List.of(
+                "membership",
+                "rotate-keys",
+                nodeId,
+                "--old-keys",
+                "trusted",
+                "--output-dir",
+                newKeys.toString()));
     run.changeSnapshot(ProposalType.MEMBERSHIP_CHANGE, nodeId, change.path("value").toString());
     run.awaitCommits();
     run.stopNodes(List.of(nodeId));

@@ -369,9 +369,9 @@ class LateBallotsTest {
         Lists.transform(proposals, each -> fixture.findTarget(each, Choice.YES).recordedChoice()));
   }
 
-  /** Expected: the yes counts again. The node cannot tell it from that of a stolen key. */
+  /** Without trusted old keys, the node cannot tell the yes from a thief's. */
   @Test
-  void knownIssueAKeyChangeAfterALostDiskVoidsAManualVote() throws IOException {
+  void aVoidedVoteThatTheDiskLacksAwaitsTheOperator() throws IOException {
     fixture.reload("version: 2");
     SignedProposal proposal = fixture.commitProposal();
     fixture.chain.vote(fixture.getNumber(proposal), "y", 0);

@@ -36,6 +36,7 @@ public final class SimulatedNode {
   private int maxStallMs;
   private int signerDelayMs;
   private long sentByteCount;
+  private boolean trustsOldKeys;
 
   SimulatedNode(
       SimulatedCluster cluster,
@@ -63,6 +64,15 @@ public final class SimulatedNode {
 
   public Keys getKeys() {
     return keys;
+  }
+
+  boolean trustsOldKeys() {
+    return trustsOldKeys;
+  }
+
+  /** Takes effect at the next start. */
+  public void setTrustsOldKeys(boolean isTrusted) {
+    trustsOldKeys = isTrusted;
   }
 
   public Behavior getBehavior() {
