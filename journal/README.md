@@ -168,7 +168,7 @@ Most of these describe a bug and its fix. Those on sheets, ballot sets, late rec
 - **Limits of the design:** [limit-freshness](limit-freshness.md), [limit-lost-journal](limit-lost-journal.md), [limit-order-before-commit](limit-order-before-commit.md),
   [limit-padding](limit-padding.md), [limit-pruned-copies](limit-pruned-copies.md), [limit-quorum-overlap](limit-quorum-overlap.md),
   [limit-retired-keys](limit-retired-keys.md), [limit-rules-and-operators](limit-rules-and-operators.md), [limit-shared-capacity](limit-shared-capacity.md),
-  [limit-unstored-signature](limit-unstored-signature.md), [limit-voided-manual-vote](limit-voided-manual-vote.md),
+  [limit-unstored-signature](limit-unstored-signature.md),
   [received-proposal-has-one-copy](received-proposal-has-one-copy.md)
 - **Retired keys:** [retired-key-silences-successor](retired-key-silences-successor.md), [retired-keys-accuse-node](retired-keys-accuse-node.md),
   [retired-keys-halt-nodes](retired-keys-halt-nodes.md), [retired-keys-poison-backfill](retired-keys-poison-backfill.md),
@@ -237,7 +237,7 @@ Most of these describe a bug and its fix. Those on sheets, ballot sets, late rec
   [unrecorded-webhook-answers](unrecorded-webhook-answers.md), [v1-webhook-unpinned](v1-webhook-unpinned.md), [webhook-error-status-ready](webhook-error-status-ready.md),
   [webhook-outage-drops-late-ballots](webhook-outage-drops-late-ballots.md), [webhook-outage-hidden](webhook-outage-hidden.md),
   [webhook-poll-failure-hidden](webhook-poll-failure-hidden.md)
-- **Manual votes:** [ballots-list-oversized](ballots-list-oversized.md), [compaction-blocks-manual-votes](compaction-blocks-manual-votes.md),
+- **Manual votes:** [voided-manual-vote](voided-manual-vote.md), [ballots-list-oversized](ballots-list-oversized.md), [compaction-blocks-manual-votes](compaction-blocks-manual-votes.md),
   [costly-proposals-block-listing](costly-proposals-block-listing.md), [fast-clock-refuses-late-vote](fast-clock-refuses-late-vote.md),
   [forged-ballot-listing](forged-ballot-listing.md), [late-vote-replaced](late-vote-replaced.md), [lookup-without-fence](lookup-without-fence.md),
   [manual-vote-errors](manual-vote-errors.md), [manual-vote-full-disk](manual-vote-full-disk.md), [partial-page-drops-vote](partial-page-drops-vote.md),
