@@ -173,3 +173,25 @@ their deadline, 72% of an hour of the peak, and none had failed. The live heap w
 
 The lightest node was then wiped. It fetched a checkpoint of 401 MB with 8.0 million entries in 73 s, under that load, and rejoined 86 s after its start with a peak of 638 MB. The other nodes
 peaked at 842 MB. In that round 290,856 of 844,600 proposals failed, which we attribute to the wiped node's own clients but did not check. Tallies of 600 voters were not part of this test.
+
+## After a burst on 600 nodes
+
+At 4,400 proposals a second under `delayed`, a median follower spent 100 ms a second in the collector, against 18 before the three heaviest had returned from a pause. Its resident memory rose from 750 to 1,060 MB, which looked like a leak.
+
+It was none that one node shows. After 3 minutes at 5,000 a second, a follower of the replay benchmark had 200 MB live: hot tallies and their copies 43, comb tables 27, prepared receipts 24, terms 21, the map of values 12. A burst grows the heap,
+and G1 shrinks it only until 40% are free. The young generation stayed at 112 MB in it, so the further memory was unused, while the large blocks in flight filled the survivor space and were promoted.
+
+The runs below have 4,500 proposals a second, blocks of 150 ms that become final after 360, and cover the 40 s after the heaviest have been absent for 25. Two ran at a time, mostly without the startup cache. Each cell lists single runs.
+
+| Change | Pauses and marking, ms/s | Copied, MB/s | Survivors, MB | Peak resident MB |
+| --- | --- | --- | --- | --- |
+| None | 64, 58 | | | 959, 893 |
+| **The young generation is 28% of any heap** | 38, 48 | 44 | 32 | 967, 965 |
+| **A follower frees a record's decoded words once it has counted them** | 59 | | | 846 |
+| That, **and recent blocks drop their decoded parts, and signed messages get buffers of their size** | 54 | | | 881 |
+| **All of these** | 42, 42 | 36 | 23 | 938, 913 |
+| All, with regions of 2 MB, so that no body is humongous | 47 | 39 | 28 | 926 |
+| All, with tenuring at age 2 | 49 | 46 | 31 | 839 |
+
+The runs raised `MaxNewSize`, where the launcher now sets `G1MaxNewSizePercent`. A heap of 400 MB behaves as before. Marking still never stops above about 190 MB of live data, but a cycle lasts six collections, so it becomes rarer with them.
+The largest remaining source of promoted garbage is the map of values, whose pages of 2 KB are copied for each write. They cannot be reused, since other threads read the final map.

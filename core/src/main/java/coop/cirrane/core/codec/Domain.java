@@ -51,6 +51,13 @@ public enum Domain {
     return startHashInput().write(ledgerId);
   }
 
+  /** Like {@link #startMessage(Digest)}, in a buffer for exactly {@code byteCount} more bytes. */
+  public ByteWriter startMessage(Digest ledgerId, int byteCount) {
+    return new ByteWriter(prefix.length + Digest.LENGTH + byteCount)
+        .writeFixed(prefix)
+        .write(ledgerId);
+  }
+
   public Digest hash(Encodable value) {
     return startHashInput().write(value).toDigest();
   }

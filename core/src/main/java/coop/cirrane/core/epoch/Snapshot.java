@@ -47,7 +47,13 @@ public final class Snapshot implements Encodable {
   private final Map<String, MemberInfo> membersById;
   private final Map<String, Integer> nodeIndexesById;
   private final VoterTable voterTable;
-  private final Map<Integer, Integer> nodeIndexesByVoterNumber;
+
+  /**
+   * Each voter number in the high half and its node index in the low one, ascending. Every record
+   * needs a lookup, and those in a map of boxed numbers miss the CPU's caches.
+   */
+  private final long[] sortedVoters;
+
   private final int[] weights;
   private final BlsKeyTable blsKeys;
   private final long totalWeight;
@@ -121,7 +127,9 @@ public final class Snapshot implements Encodable {
     totalWeight = Arrays.stream(weights).asLongStream().sum();
     membersById = new HashMap<>();
     nodeIndexesById = new HashMap<>();
-    nodeIndexesByVoterNumber = new HashMap<>();
+    sortedVoters = new long[weights.length];
+    Arrays.setAll(sortedVoters, index -> (long) getVoterNumber(index) << Integer.SIZE | index);
+    Arrays.sort(sortedVoters);
     buildIndexes();
   }
 
@@ -139,7 +147,7 @@ public final class Snapshot implements Encodable {
     voterTable = base.voterTable;
     membersById = base.membersById;
     nodeIndexesById = base.nodeIndexesById;
-    nodeIndexesByVoterNumber = base.nodeIndexesByVoterNumber;
+    sortedVoters = base.sortedVoters;
     blsKeys = base.blsKeys;
     weights = this.nodes.stream().mapToInt(NodeInfo::weight).toArray();
     totalWeight = Arrays.stream(weights).asLongStream().sum();
@@ -157,9 +165,6 @@ public final class Snapshot implements Encodable {
       String memberId = member.memberId();
       checkArgument(membersById.put(memberId, member) == null, "duplicate member_id %s", memberId);
       checkArgument(keys.add(member.key()), "member %s has a duplicate key", memberId);
-    }
-    for (int voterNumber : voterTable.voterNumbers()) {
-      nodeIndexesByVoterNumber.put(voterNumber, nodeIndexesByVoterNumber.size());
     }
     for (NodeInfo node : nodes) {
       String nodeId = node.nodeId();
@@ -301,7 +306,10 @@ public final class Snapshot implements Encodable {
 
   /** Returns the node index of {@code voterNumber}, or -1 if the voter is not in this snapshot. */
   public int indexOfVoter(int voterNumber) {
-    return nodeIndexesByVoterNumber.getOrDefault(voterNumber, -1);
+    int index = ~Arrays.binarySearch(sortedVoters, ((long) voterNumber << Integer.SIZE) - 1);
+    return index < sortedVoters.length && sortedVoters[index] >> Integer.SIZE == voterNumber
+        ? (int) sortedVoters[index]
+        : -1;
   }
 
   public int nextVoterNumber() {

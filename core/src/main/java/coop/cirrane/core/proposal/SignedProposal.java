@@ -98,7 +98,11 @@ public final class SignedProposal implements Encodable {
   }
 
   private static byte[] toSignedBytes(Digest ledgerId, int setSize, Digest setRoot) {
-    return Domain.PROPOSAL_SET.startMessage(ledgerId).writeInt(setSize).write(setRoot).toBytes();
+    return Domain.PROPOSAL_SET
+        .startMessage(ledgerId, Integer.BYTES + Digest.LENGTH)
+        .writeInt(setSize)
+        .write(setRoot)
+        .toBytes();
   }
 
   public static SignedProposal read(ByteReader reader) {

@@ -33,16 +33,35 @@ public final class RangeChoices implements Encodable {
   /** The first word's index and the number of words take at most this many bytes. */
   private static final int PREFIX_BYTES = Long.BYTES + 2;
 
-  private final long firstWordIndex;
-  private final int[] wordOffsets;
-  private final long[] words;
+  private final long firstNumber;
+  private final long lastNumber;
+  private final int wordCount;
   private final byte[] encoding;
 
-  private RangeChoices(long firstWordIndex, int[] wordOffsets, long[] words, byte[] encoding) {
-    this.firstWordIndex = firstWordIndex;
-    this.wordOffsets = wordOffsets;
-    this.words = words;
+  /** A cache, which takes four times the bytes of the encoding. Threads may race for it. */
+  private @Nullable Words decodedWords;
+
+  private static final class Words {
+    final long firstIndex;
+    final int[] offsets;
+    final long[] values;
+
+    Words(long firstIndex, int[] offsets, long[] values) {
+      this.firstIndex = firstIndex;
+      this.offsets = offsets;
+      this.values = values;
+    }
+  }
+
+  private RangeChoices(Words words, byte[] encoding) {
+    decodedWords = words;
     this.encoding = encoding;
+    wordCount = words.values.length;
+    firstNumber = ChoiceWords.getFirstNumber(words.firstIndex, markBallots(words.values[0]));
+    lastNumber =
+        ChoiceWords.getLastNumber(
+            words.firstIndex + words.offsets[wordCount - 1],
+            markBallots(words.values[wordCount - 1]));
   }
 
   /** Throws {@link IllegalArgumentException} if {@code choices} exceed a limit or are all blank. */
@@ -64,6 +83,14 @@ public final class RangeChoices implements Encodable {
 
   public static RangeChoices read(ByteReader reader) {
     int startOffset = reader.getOffset();
+    Words words = readWords(reader);
+    int byteCount = reader.getOffset() - startOffset;
+    checkArgument(
+        byteCount <= MAX_BYTES, "choices must have <= %s bytes, got %s", MAX_BYTES, byteCount);
+    return new RangeChoices(words, reader.copySince(startOffset));
+  }
+
+  private static Words readWords(ByteReader reader) {
     long firstWordIndex = reader.readLong();
     int wordCount = reader.readCount(Math.min(MAX_WORD_COUNT, reader.getRemainingCount()));
     checkArgument(wordCount > 0, "choices must hold a ballot");
@@ -80,10 +107,21 @@ public final class RangeChoices implements Encodable {
     }
     checkWordIndex(firstWordIndex);
     checkWordIndex(firstWordIndex + offset);
-    int byteCount = reader.getOffset() - startOffset;
-    checkArgument(
-        byteCount <= MAX_BYTES, "choices must have <= %s bytes, got %s", MAX_BYTES, byteCount);
-    return new RangeChoices(firstWordIndex, wordOffsets, words, reader.copySince(startOffset));
+    return new Words(firstWordIndex, wordOffsets, words);
+  }
+
+  /** Frees the decoded words. A later method that needs them decodes them again. */
+  public void releaseWords() {
+    decodedWords = null;
+  }
+
+  private Words getWords() {
+    Words words = decodedWords;
+    if (words == null) {
+      words = readWords(new ByteReader(encoding));
+      decodedWords = words;
+    }
+    return words;
   }
 
   /**
@@ -139,30 +177,32 @@ public final class RangeChoices implements Encodable {
 
   /** Returns the number of words that are not blank. */
   public int wordCount() {
-    return words.length;
+    return wordCount;
   }
 
   /** {@code listIndex} is below {@link #wordCount}. */
   public long getWord(int listIndex) {
-    return words[listIndex];
+    return getWords().values[listIndex];
   }
 
   /** Returns the first number of {@code getWord(listIndex)}, divided by 32. */
   public long getWordIndex(int listIndex) {
-    return firstWordIndex + wordOffsets[listIndex];
+    Words words = getWords();
+    return words.firstIndex + words.offsets[listIndex];
   }
 
   /** Returns the first list index whose word has at least {@code wordIndex}, or the word count. */
   public int findListIndex(long wordIndex) {
-    int offset = Math.clamp(wordIndex - firstWordIndex, 0, MAX_WORD_SPAN + 1);
-    int listIndex = Arrays.binarySearch(wordOffsets, offset);
+    Words words = getWords();
+    int offset = Math.clamp(wordIndex - words.firstIndex, 0, MAX_WORD_SPAN + 1);
+    int listIndex = Arrays.binarySearch(words.offsets, offset);
     return listIndex < 0 ? -listIndex - 1 : listIndex;
   }
 
   /** Returns the word with {@code wordIndex}, which can be blank. */
   public long findWord(long wordIndex) {
     int listIndex = findListIndex(wordIndex);
-    return listIndex < words.length && getWordIndex(listIndex) == wordIndex ? words[listIndex] : 0;
+    return listIndex < wordCount && getWordIndex(listIndex) == wordIndex ? getWord(listIndex) : 0;
   }
 
   public Choice get(long number) {
@@ -170,19 +210,18 @@ public final class RangeChoices implements Encodable {
   }
 
   public long firstNumber() {
-    return ChoiceWords.getFirstNumber(firstWordIndex, markBallots(words[0]));
+    return firstNumber;
   }
 
   public long lastNumber() {
-    int last = words.length - 1;
-    return ChoiceWords.getLastNumber(getWordIndex(last), markBallots(words[last]));
+    return lastNumber;
   }
 
   /** Returns the lowest number with a ballot from {@code fromNumber} on, or -1. */
   public long findNextNumber(long fromNumber) {
     long fromWordIndex = ChoiceWords.getWordIndex(fromNumber);
-    for (int index = findListIndex(fromWordIndex); index < words.length; index++) {
-      long marks = markBallots(words[index]);
+    for (int index = findListIndex(fromWordIndex); index < wordCount; index++) {
+      long marks = markBallots(getWord(index));
       if (getWordIndex(index) == fromWordIndex) {
         marks &= -ChoiceWords.getMark(fromNumber);
       }
@@ -195,7 +234,7 @@ public final class RangeChoices implements Encodable {
 
   public int countBallots() {
     int count = 0;
-    for (long word : words) {
+    for (long word : getWords().values) {
       count += Long.bitCount(markBallots(word));
     }
     return count;
@@ -203,8 +242,8 @@ public final class RangeChoices implements Encodable {
 
   /** Returns the lowest number on which both have a ballot, and these differ. */
   public OptionalLong findConflict(RangeChoices other) {
-    for (int index = 0; index < words.length; index++) {
-      long marks = ChoiceWords.markConflicts(words[index], other.findWord(getWordIndex(index)));
+    for (int index = 0; index < wordCount; index++) {
+      long marks = ChoiceWords.markConflicts(getWord(index), other.findWord(getWordIndex(index)));
       if (marks != 0) {
         return OptionalLong.of(ChoiceWords.getFirstNumber(getWordIndex(index), marks));
       }
@@ -214,8 +253,8 @@ public final class RangeChoices implements Encodable {
 
   /** Like {@link #findConflict}, but returns the highest number. */
   public OptionalLong findLastConflict(RangeChoices other) {
-    for (int index = words.length - 1; index >= 0; index--) {
-      long marks = ChoiceWords.markConflicts(words[index], other.findWord(getWordIndex(index)));
+    for (int index = wordCount - 1; index >= 0; index--) {
+      long marks = ChoiceWords.markConflicts(getWord(index), other.findWord(getWordIndex(index)));
       if (marks != 0) {
         return OptionalLong.of(ChoiceWords.getLastNumber(getWordIndex(index), marks));
       }
@@ -226,10 +265,10 @@ public final class RangeChoices implements Encodable {
   /** Returns the ballots by number. */
   public SortedMap<Long, Choice> toMap() {
     SortedMap<Long, Choice> choices = new TreeMap<>();
-    for (int index = 0; index < words.length; index++) {
-      for (long marks = markBallots(words[index]); marks != 0; marks &= marks - 1) {
+    for (int index = 0; index < wordCount; index++) {
+      for (long marks = markBallots(getWord(index)); marks != 0; marks &= marks - 1) {
         long number = ChoiceWords.getFirstNumber(getWordIndex(index), marks);
-        choices.put(number, ChoiceWords.getChoice(words[index], number));
+        choices.put(number, ChoiceWords.getChoice(getWord(index), number));
       }
     }
     return choices;

@@ -33,7 +33,11 @@ public record RangeRecord(Anchor anchor, RangeChoices choices, VoterAttestation 
   }
 
   public static byte[] toSignedBytes(Digest ledgerId, Anchor anchor, RangeChoices choices) {
-    return Domain.RANGE_RECORD.startMessage(ledgerId).write(anchor).write(choices).toBytes();
+    return Domain.RANGE_RECORD
+        .startMessage(ledgerId, Long.BYTES + Digest.LENGTH + choices.byteCount())
+        .write(anchor)
+        .write(choices)
+        .toBytes();
   }
 
   /** Returns a hash that is equal for the records whose signatures can form an aggregate. */

@@ -55,6 +55,21 @@ class RangeFormatsTest {
         choices.findConflict(RangeChoices.of(other)));
   }
 
+  @Property(tries = 50, seed = "7")
+  void releasedWordsAreDecodedAgain(@ForAll Random random) {
+    SortedMap<Long, Choice> expected =
+        new RandomRanges(random).nextChoiceMap(random.nextLong(1L << 50));
+    RangeChoices choices = RangeChoices.of(expected);
+
+    choices.releaseWords();
+    assertEquals(RangeChoices.of(expected), choices);
+    assertEquals(expected.firstKey(), choices.firstNumber());
+    assertEquals(expected.lastKey(), choices.lastNumber());
+    assertEquals(expected.get(expected.lastKey()), choices.get(expected.lastKey()));
+    choices.releaseWords();
+    assertEquals(expected, choices.toMap());
+  }
+
   @Property(tries = 100, seed = "2")
   void eachValueHasOneEncoding(@ForAll Random random) {
     RandomRanges ranges = new RandomRanges(random);

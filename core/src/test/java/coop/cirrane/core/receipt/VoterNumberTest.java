@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class VoterNumberTest {
@@ -45,8 +46,9 @@ class VoterNumberTest {
 
     // The IDs are node-1, node-10, node-2, node-3 and node-5.
     assertEquals(new VoterTable(List.of(1, 4, 2, 3, 5), 6), next.voterTable());
-    assertEquals(1, next.indexOfVoter(4));
-    assertEquals(-1, next.indexOfVoter(0));
+    assertArrayEquals(
+        new int[] {-1, -1, 0, 2, 3, 1, 4, -1, -1},
+        IntStream.of(-1, 0, 1, 2, 3, 4, 5, 6, Integer.MAX_VALUE).map(next::indexOfVoter).toArray());
   }
 
   @Test

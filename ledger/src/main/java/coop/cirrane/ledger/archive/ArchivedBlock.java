@@ -94,6 +94,19 @@ public record ArchivedBlock(
         Contradiction.listAll(executed.block(), executed.listDerivedEvidence()));
   }
 
+  /** Returns an equal block that keeps no decoded input of rules version 4 in memory. */
+  public ArchivedBlock withoutDecodedParts() {
+    return block.hasParts()
+        ? new ArchivedBlock(
+            block.withoutDecodedBody(),
+            head,
+            entries,
+            carriedProposals,
+            snapshotChanges,
+            contradictions)
+        : this;
+  }
+
   /** Returns how many {@link #carriedProposals} a block has. */
   public static int getCarryOverCount(Block block) {
     return hasBodyOfParts(block) ? 0 : block.getBody().carryOverCount();

@@ -137,7 +137,8 @@ public final class BlockExecutor {
         switch (part) {
           case BodyPart.Proposals(List<SignedProposal> inputs) ->
               findRefusal(inputs, this::addProposal);
-          case BodyPart.Records(List<RangeRecord> inputs) -> findRefusal(inputs, this::addRecord);
+          case BodyPart.Records(List<RangeRecord> inputs) ->
+              findRefusal(inputs, this::addReceivedRecord);
           case BodyPart.Withdrawals(List<NumberedWithdrawal> inputs) ->
               findRefusal(inputs, this::addWithdrawal);
           case BodyPart.EvidenceList(List<Evidence> inputs) ->
@@ -155,6 +156,13 @@ public final class BlockExecutor {
       throw new InvalidBlockException("an input is invalid: " + refusal.get());
     }
     var _ = body.sealParts();
+  }
+
+  /** The block stays in memory, and each garbage collection would copy its decoded words. */
+  private Optional<RecordRefusal> addReceivedRecord(RangeRecord record) {
+    Optional<RecordRefusal> refusal = addRecord(record);
+    record.choices().releaseWords();
+    return refusal;
   }
 
   private static <T> Optional<?> findRefusal(List<T> inputs, Function<T, Optional<?>> addInput) {

@@ -96,7 +96,7 @@ final class BlockCache {
   }
 
   synchronized void addRecent(ArchivedBlock archived) {
-    recentBlocks.put(archived.height(), archived);
+    recentBlocks.put(archived.height(), archived.withoutDecodedParts());
     recentByteCount += estimateByteCount(archived, MAX_RECENT_BYTES);
     long minTimestampMs = archived.header().timestampMs() - RECENT_INTERVAL_MS;
     while (recentByteCount > MAX_RECENT_BYTES
