@@ -239,3 +239,8 @@ So the loop of short terms is still there, with terms of 5 s in place of 2. The 
 proposal. We did not find which records waited. Of the step's 300,079 proposals, 47,044 got no receipt; the report does not say how many of those came from the west. No test reproduces this.
 
 The next thing to try is a rule under which objections end no term while the chain drains at its usual rate. It weakens the bound on a censoring leader unless each input's age is bounded some other way, so it needs a model first.
+
+## After the fixes of the leader changes
+
+The questions: do [marked inputs](marked-inputs.md) end the loop of short terms after an overload, a partition, a power loss and a mass restart? What holds delayed votes under 6,000 a second: a limit of the leader, its core, or the followers' cores?
+And what do 600 restarted nodes compute before they are ready? One machine has neither the 600 senders of records nor the delays that the opening window measures.
