@@ -34,7 +34,7 @@ final class InFlightProposals {
     for (MemberQueue queue : queues) {
       long offsetBytes = 0;
       int index = 0;
-      for (Pending pending : queue.getInFlight(nowMs)) {
+      for (Pending pending : queue.getInFlight(nodeCount, nowMs)) {
         candidates.add(new Candidate(pending, offsetBytes, index++ >= queue.getDrainedCount()));
         offsetBytes += ProposalPool.estimateByteCount(pending.proposal);
       }

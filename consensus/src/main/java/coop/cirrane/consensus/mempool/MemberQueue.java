@@ -26,7 +26,15 @@ final class MemberQueue {
 
   private static final long IDLE_TIMEOUT_MS = 5_000;
   private static final int BURST_IN_FLIGHT_COUNT = 256;
-  private static final int MIN_IN_FLIGHT_COUNT = 32;
+
+  /**
+   * What the backlogs of all nodes together have in flight beyond their drain rates, and the limits
+   * of one backlog's part. A new leader receives all of it while its code is cold.
+   */
+  private static final int TOTAL_SURPLUS_COUNT = 2_048;
+
+  private static final int MIN_SURPLUS_COUNT = 4;
+  private static final int MAX_SURPLUS_COUNT = 32;
 
   /** With {@link #TARGET_WAIT_MS} at the drain rate, the unopened proposals of a backlog. */
   private static final int MIN_QUEUE_LIMIT = 16;
@@ -68,6 +76,10 @@ final class MemberQueue {
       this.queue = queue;
       this.acceptedMs = acceptedMs;
       sentMs = acceptedMs;
+    }
+
+    private long getDeadlineMs() {
+      return acceptedMs + lifetimeMs;
     }
 
     /** Returns whether it has waited for a quarter of its lifetime, and can still open. */
@@ -229,7 +241,7 @@ final class MemberQueue {
   /** The margin covers later proposals that open through another node. */
   void onEnteredFlight(Pending pending, int inFlightCount, long nowMs) {
     pending.inFlightMs = nowMs;
-    pending.dueOpenedCount = totalOpenedCount + 2L * inFlightCount + MIN_IN_FLIGHT_COUNT;
+    pending.dueOpenedCount = totalOpenedCount + 2L * inFlightCount + MAX_SURPLUS_COUNT;
   }
 
   boolean isOvertaken(Pending pending) {
@@ -239,13 +251,23 @@ final class MemberQueue {
   /**
    * Returns the oldest proposals, of which {@link InFlightProposals} selects. Of a backlog these
    * are about as many as blocks take in one interval, since each new leader gets them again. As
-   * many urgent ones follow, since a backlog can outlast a short deadline.
+   * many urgent ones follow, since a backlog with later deadlines can outlast theirs.
    */
-  Iterable<Pending> getInFlight(long nowMs) {
-    int count =
-        getDrainedCount() + (isDelayed(nowMs) ? MIN_IN_FLIGHT_COUNT : BURST_IN_FLIGHT_COUNT);
+  Iterable<Pending> getInFlight(int nodeCount, long nowMs) {
+    int surplusCount =
+        isDelayed(nowMs)
+            ? Math.clamp(TOTAL_SURPLUS_COUNT / nodeCount, MIN_SURPLUS_COUNT, MAX_SURPLUS_COUNT)
+            : BURST_IN_FLIGHT_COUNT;
+    int count = getDrainedCount() + surplusCount;
+    if (size() <= count) {
+      return proposals;
+    }
+    long deadlineMs =
+        streamAll().limit(count).mapToLong(Pending::getDeadlineMs).max().orElseThrow();
     Iterable<Pending> urgent =
-        Iterables.filter(Iterables.skip(proposals, count), pending -> pending.isUrgent(nowMs));
+        Iterables.filter(
+            Iterables.skip(proposals, count),
+            pending -> pending.isUrgent(nowMs) && pending.getDeadlineMs() < deadlineMs);
     return Iterables.concat(Iterables.limit(proposals, count), Iterables.limit(urgent, count));
   }
 

@@ -37,6 +37,13 @@ final class OpeningWindow {
   /** The unit of load is one proposal of about the usual size. */
   private static final int BYTES_PER_LOAD_UNIT = 512;
 
+  /**
+   * Up to this multiple of the least window, the window is this multiple of the recent load.
+   * Commits of restarted nodes are slow at any load, and would otherwise leave every second block
+   * empty.
+   */
+  private static final int SMALL_WINDOW_FACTOR = 2;
+
   /** This many proposals of any size fit in the blocks that are not final. */
   private static final int RESERVED_PROPOSAL_COUNT = 256;
 
@@ -52,6 +59,7 @@ final class OpeningWindow {
   private final BlockTree tree;
   private final double targetLatencyMs;
 
+  private final double minLoad;
   private double recentLoad;
   private double recentProposalCount;
   private long lastCommitMs = ReplicaContext.NEVER_MS;
@@ -59,6 +67,7 @@ final class OpeningWindow {
   OpeningWindow(BlockTree tree, int configuredIntervalMs) {
     targetLatencyMs =
         Math.max(MIN_TARGET_LATENCY_MS, (double) MIN_INTERVAL_COUNT * configuredIntervalMs);
+    minLoad = Tuning.MIN_OPENING_WINDOW * targetLatencyMs / MIN_TARGET_LATENCY_MS;
     this.tree = tree;
   }
 
@@ -91,13 +100,20 @@ final class OpeningWindow {
         Math.max(RESERVED_PROPOSAL_COUNT - proposalCount, Tuning.MIN_OPENING_WINDOW - load);
   }
 
+  /** Returns the load that the blocks which are not final may hold. */
+  int computeSize() {
+    return (int)
+        Math.max(
+            recentLoad,
+            Math.clamp(SMALL_WINDOW_FACTOR * recentLoad, minLoad, SMALL_WINDOW_FACTOR * minLoad));
+  }
+
   /** Returns the limits of a child of {@code parent}. */
   Allowance computeAllowance(LedgerState parent) {
     List<Block> pendingBlocks = new ArrayList<>();
     tree.getExecutedPath(parent.blockHash()).forEach(pending -> pendingBlocks.add(pending.block()));
     int pendingLoad = pendingBlocks.stream().mapToInt(OpeningWindow::computeLoad).sum();
-    double minLoad = Tuning.MIN_OPENING_WINDOW * targetLatencyMs / MIN_TARGET_LATENCY_MS;
-    int window = (int) Math.max(minLoad, recentLoad);
+    int window = computeSize();
     int maxCount = (int) Math.max(minLoad, recentProposalCount) / MIN_BLOCK_COUNT;
     if (window - pendingLoad < maxCount) {
       maxCount =

@@ -184,7 +184,7 @@ final class ProposalOutbox {
     queuesByMember.values().removeIf(queue -> queue.isIdle(nowMs));
     dropRefused();
     for (MemberQueue queue : queuesByMember.values()) {
-      for (Pending pending : queue.getInFlight(nowMs)) {
+      for (Pending pending : queue.getInFlight(getNodeCount(), nowMs)) {
         if (pending.sentWindow >= 0
             && nowMs - pending.sentMs >= Outbox.computeResendDelayMs(pending.resendCount)
             && !queue.isInServedBacklog(pending, nowMs - Tuning.SUBMISSION_RESEND_MS)) {
@@ -217,10 +217,9 @@ final class ProposalOutbox {
     LeaderTargets targets = router.get().getTargets();
     Supplier<LedgerState> tip = Suppliers.memoize(router.get()::getTipState);
     Map<Long, List<SignedProposal>> dueBySentWindow = new TreeMap<>();
-    int nodeCount = replica.getFinalizedState().epoch().snapshot().nodeCount();
     selectionNumber++;
     List<Pending> inFlight =
-        InFlightProposals.selectProposals(queuesByMember.values(), nodeCount, nowMs);
+        InFlightProposals.selectProposals(queuesByMember.values(), getNodeCount(), nowMs);
     for (Pending pending : inFlight) {
       if (pending.selectionNumber < selectionNumber - 1) {
         pending.queue.onEnteredFlight(pending, inFlight.size(), nowMs);
@@ -242,6 +241,10 @@ final class ProposalOutbox {
             router.get().submitToLeaders(sentWindow, Inputs.ofProposals(chunk));
           }
         });
+  }
+
+  private int getNodeCount() {
+    return replica.getFinalizedState().epoch().snapshot().nodeCount();
   }
 
   private static List<List<SignedProposal>> splitIntoMessages(List<SignedProposal> proposals) {

@@ -106,7 +106,10 @@ public final class ProposalPool {
 
   private long receivedByteCount;
 
-  /** By sender, the one queued proposal that it has marked, in the order of the marks. */
+  /**
+   * By sender, the one proposal that it has marked, in the order of the marks. A full pool may have
+   * dropped it from the queues.
+   */
   private final SequencedMap<Integer, Received> markedBySender = new LinkedHashMap<>();
 
   /** The verified proposals that have left the queues for the next block. */
@@ -157,6 +160,7 @@ public final class ProposalPool {
 
   public boolean hasProposals() {
     return !queuesByMember.isEmpty()
+        || !markedBySender.isEmpty()
         || !staged.isEmpty()
         || (!lateBySender.isEmpty()
             && allowsEmptyBlock(
@@ -188,7 +192,8 @@ public final class ProposalPool {
 
   /** Moves a proposal of the sender ahead of all unmarked ones, in place of its earlier mark. */
   public void markProposal(int senderIndex, SignedProposal signed) {
-    if (queuesByMember.containsKey(signed.proposal().memberId())) {
+    if (signed.proposal().deadlineMs() >= context.replica.host().getWallTimeMs()
+        && context.epoch.snapshot().findMember(signed.proposal().memberId()).isPresent()) {
       markedBySender.put(senderIndex, new Received(senderIndex, signed, context.getNowMs()));
     }
   }
@@ -350,9 +355,11 @@ public final class ProposalPool {
         && staged.size() + selected.size() < allowance.maxCount()
         && stagedByteCount < MAX_SELECTED_BYTES) {
       int takenCount = staged.size() + selected.size();
-      Received oldest = takenCount % 2 == 1 ? overdue.peek() : null;
+      // Marks share these turns with the overdue proposals, so equal turns keep half of a block.
+      boolean isPriorityTurn = takenCount % 2 == 0;
+      Received oldest = isPriorityTurn ? overdue.peek() : null;
       Received received;
-      if (!markedBySender.isEmpty() && (takenCount % 2 == 0 || queuesByMember.isEmpty())) {
+      if (!markedBySender.isEmpty() && (isPriorityTurn || queuesByMember.isEmpty())) {
         received = removeMarked(servedQueues);
       } else if (oldest != null && isWithinShare(oldest.getMemberId(), takenCount, allowance)) {
         String memberId = oldest.getMemberId();
@@ -366,6 +373,7 @@ public final class ProposalPool {
           continue;
         }
         received = turn.getValue().removeTurn(1).getFirst();
+        onDequeued(received);
         if (!turn.getValue().isEmpty()) {
           queuesByMember.put(turn.getKey(), turn.getValue());
         }
@@ -374,7 +382,6 @@ public final class ProposalPool {
         continue;
       }
       SignedProposal signed = received.proposal();
-      addReceivedBytes(received.senderIndex(), -estimateByteCount(signed));
       if (received.getDeadlineMs() < timestampMs) {
         addLateProposal(received);
       } else if (!context.isIgnored(received.senderIndex()) && !parent.containsProposal(signed)) {
@@ -387,19 +394,24 @@ public final class ProposalPool {
     return selected;
   }
 
-  /** Removes the oldest mark, and its proposal if that is still queued. No share limits it. */
-  private @Nullable Received removeMarked(Map<String, FairQueue<Integer, Received>> servedQueues) {
+  /** Removes the oldest mark, and its proposal if that is queued. No share limits it. */
+  private Received removeMarked(Map<String, FairQueue<Integer, Received>> servedQueues) {
     Received marked = markedBySender.pollFirstEntry().getValue();
     String memberId = marked.getMemberId();
     var queues = queuesByMember.containsKey(memberId) ? queuesByMember : servedQueues;
     FairQueue<Integer, Received> queue = queues.get(memberId);
-    if (queue == null || !queue.remove(marked.senderIndex(), marked)) {
-      return null;
-    }
-    if (queue.isEmpty()) {
-      queues.remove(memberId);
+    if (queue != null && queue.remove(marked.senderIndex(), marked)) {
+      onDequeued(marked);
+      if (queue.isEmpty()) {
+        queues.remove(memberId);
+      }
     }
     return marked;
+  }
+
+  private void onDequeued(Received received) {
+    addReceivedBytes(received.senderIndex(), -estimateByteCount(received.proposal()));
+    markedBySender.remove(received.senderIndex(), received);
   }
 
   private boolean isWithinShare(
@@ -417,6 +429,7 @@ public final class ProposalPool {
     Received oldest = queue == null ? null : queue.findOldest(head.senderIndex()).orElse(null);
     if (queue != null && oldest != null) {
       queue.remove(head.senderIndex(), oldest);
+      onDequeued(oldest);
       queue.findOldest(head.senderIndex()).filter(this::isOverdue).ifPresent(overdue::add);
       if (queue.isEmpty()) {
         queues.remove(head.getMemberId());

@@ -126,12 +126,13 @@ public final class InputPipeline {
     if (input.countInputs() > 1 || !isAllowed(input)) {
       return false;
     }
-    if (input.records().isEmpty()) {
-      mempool.addInputs(senderIndex, input);
-      input.proposals().forEach(signed -> mempool.proposals.markProposal(senderIndex, signed));
+    if (!mempool.isAccepting()) {
       return true;
     }
-    if (mempool.isAccepting()) {
+    if (input.records().isEmpty()) {
+      input.proposals().forEach(signed -> mempool.proposals.markProposal(senderIndex, signed));
+      mempool.addInputs(senderIndex, input);
+    } else {
       records.addEscalatedRecord(senderIndex, new SubmittedRecord(input.records().getFirst()));
       onWork.run();
     }

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InFlightProposalsTest {
   private final SignedProposal largestProposal =
@@ -29,6 +31,10 @@ class InFlightProposalsTest {
               "",
               OptionalLong.empty(),
               TestChain.START_TIME_MS);
+  private final SignedProposal proposal =
+      TestNetwork.createModelled(1, 1, 1, 1)
+          .createProposal(
+              ProposalType.DISPATCH_RULE, "key", "1".repeat(200), TestChain.START_TIME_MS);
   private final List<MemberQueue> queues = new ArrayList<>();
 
   private MemberQueue addQueue(int proposalCount, long acceptedMs) {
@@ -60,13 +66,6 @@ class InFlightProposalsTest {
 
   @Test
   void aProposalPassesItsMembersBacklogFromAQuarterOfItsLifetimeUntilItsDeadline() {
-    SignedProposal proposal =
-        TestNetwork.createModelled(1, 1, 1, 1)
-            .createProposal(
-                List.of(new KeyChange(ProposalType.DISPATCH_RULE, "key", "1")),
-                "",
-                OptionalLong.empty(),
-                TestChain.START_TIME_MS);
     long deadlineMs = proposal.proposal().deadlineMs();
     MemberQueue queue = addQueue(0, 0);
     List<Pending> backlog =
@@ -74,11 +73,29 @@ class InFlightProposalsTest {
     Pending brief = queue.add(proposal, 0, deadlineMs - 10_000);
 
     List<Pending> oldest = backlog.subList(0, 32);
-    assertEquals(oldest, InFlightProposals.selectProposals(queues, 600, 2_500));
+    assertEquals(oldest, InFlightProposals.selectProposals(queues, 60, 2_500));
     List<Pending> expected = new ArrayList<>(oldest);
     expected.add(brief);
-    assertEquals(expected, InFlightProposals.selectProposals(queues, 600, 2_501));
-    assertEquals(oldest, InFlightProposals.selectProposals(queues, 600, 10_000));
+    assertEquals(expected, InFlightProposals.selectProposals(queues, 60, 2_501));
+    assertEquals(oldest, InFlightProposals.selectProposals(queues, 60, 10_000));
+  }
+
+  /** Each new leader receives them, and one that drops some cannot keep their order. */
+  @ParameterizedTest(name = "nodeCount={0}")
+  @ValueSource(ints = {64, 126, 600, 1_000})
+  void theOldBacklogsOfAllNodesFillAtMostAQuarterOfALeadersPool(int nodeCount) {
+    MemberQueue queue = addQueue(0, 0);
+    for (int acceptedMs = 0; acceptedMs < 200; acceptedMs++) {
+      var _ = queue.add(proposal, acceptedMs, proposal.proposal().deadlineMs() - 60_000);
+    }
+
+    long byteCount =
+        (long) nodeCount
+            * InFlightProposals.selectProposals(queues, nodeCount, 30_000).size()
+            * ProposalPool.estimateByteCount(proposal);
+
+    assertTrue(
+        byteCount > 0 && byteCount <= ProposalPool.MAX_QUEUED_BYTES / 4, byteCount + " bytes");
   }
 
   @Test

@@ -36,9 +36,9 @@ import java.util.stream.Stream;
 /**
  * The pool of node 0 over a test chain, whose time is also its clock. It counts the pool's work.
  */
-final class PoolFixture {
-  final EngineChain chain;
-  final EpochContext context;
+public final class PoolFixture {
+  public final EngineChain chain;
+  public final EpochContext context;
   final RecordPool pool;
   int ed25519CheckCount;
   int blsCheckCount;
@@ -47,7 +47,7 @@ final class PoolFixture {
   /** What the monotonic clock adds to the chain's time. */
   LongSupplier getExtraTimeMs = () -> 0;
 
-  PoolFixture(int nodeCount) {
+  public PoolFixture(int nodeCount) {
     this(IntStream.generate(() -> 1).limit(nodeCount).toArray());
   }
 
@@ -92,7 +92,8 @@ final class PoolFixture {
   }
 
   /** Commits a block with proposals that need 67%, and returns the number of the first. */
-  long openProposals(int count, long deadlineIntervalMs) {
+  @CanIgnoreReturnValue
+  public long openProposals(int count, long deadlineIntervalMs) {
     return chain.openProposals(
         Stream.generate(() -> chain.createPlainProposal(deadlineIntervalMs))
             .limit(count)
