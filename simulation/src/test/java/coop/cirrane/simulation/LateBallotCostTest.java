@@ -1,10 +1,14 @@
 package coop.cirrane.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -56,6 +61,28 @@ class LateBallotCostTest extends CastingClusterTest {
                   "%s after %d s: %s, but prompt: %s"
                       .formatted(counter, delaySeconds, lateWork, promptWork)));
     }
+  }
+
+  /** A block pays for a cold page once, so records on the same pages can share it. */
+  @Test
+  void lateRecordsOnManyColdPagesEndAtTheSameNumbers() {
+    startCluster(7);
+    setChoice(Choice.BLANK, 5, 6);
+    List<SignedProposal> proposals = openPages(150, 40, Duration.ofHours(1));
+    runLoad(20);
+    long height = getCommittedHeight();
+    List<SignedProposal> laterProposals = proposals.subList(100, proposals.size());
+
+    cluster.getNode(5).castChoices(proposals, Choice.YES);
+    cluster.getNode(6).castChoices(laterProposals, Choice.YES);
+
+    assertRecorded(Choice.YES, cluster.getNode(5), proposals);
+    assertRecorded(Choice.YES, cluster.getNode(6), laterProposals);
+    Multiset<Long> lastNumbers = HashMultiset.create();
+    listInputs(RangeRecord.class, height)
+        .forEach(record -> lastNumbers.add(record.choices().lastNumber()));
+    assertTrue(lastNumbers.size() > 2, lastNumbers.toString());
+    lastNumbers.forEachEntry((_, count) -> assertEquals(2, count, lastNumbers.toString()));
   }
 
   /**

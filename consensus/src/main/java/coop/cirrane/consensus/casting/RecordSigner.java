@@ -58,6 +58,14 @@ final class RecordSigner {
   /** The unrecorded records that all nodes share by weight, beyond one each. */
   private static final int SHARED_WINDOW_SIZE = 1_024;
 
+  /**
+   * A late record on many cold pages ends at a multiple of this number. Nodes that return together
+   * then sign the same ranges, whose pages a block pays for once.
+   */
+  private static final int LATE_RANGE_LENGTH = 2_048;
+
+  private static final int MIN_LATE_RANGE_LOAD = RecordBudget.MAX_SAFE_LOAD / 8;
+
   /** The further records of one page that the blocks in flight need. */
   private static final int PIPELINE_WINDOW_SIZE = 6;
 
@@ -202,7 +210,11 @@ final class RecordSigner {
       boolean isAllHot = coldLoad == 0 && (view == null || view.isHot());
       if (load + pageLoad > (isAllHot ? RecordBudget.MAX_HOT_LOAD : RecordBudget.MAX_SAFE_LOAD)
           || wordCount + page.getWordCount() > MAX_WORD_COUNT
-          || (!pages.isEmpty() && !isWithinSpan(pages.getFirst(), page))) {
+          || (!pages.isEmpty() && !isWithinSpan(pages.getFirst(), page))
+          || (bucket == TokenBucket.LATE
+              && coldLoad >= MIN_LATE_RANGE_LOAD
+              && page.firstNumber / LATE_RANGE_LENGTH
+                  != pages.getLast().firstNumber / LATE_RANGE_LENGTH)) {
         break;
       }
       // No signature may contradict the final tally, which an earlier process may have filled.

@@ -21,6 +21,9 @@ final class BlockShares {
   /** Per second, less than an honest leader gives a backlog of one member, or of all records. */
   private static final int SATURATED_RATE = 500;
 
+  /** An aggregate takes a leader as long as about this many single records. */
+  private static final int RECORDS_PER_AGGREGATE = 20;
+
   private static final double AVERAGED_MS = 1_000;
 
   /** One member's rates per second. A cost is in the units of a block's shares. */
@@ -37,6 +40,7 @@ final class BlockShares {
   private final Multiset<String> nodeMemberIds = HashMultiset.create();
   private double recordRate;
   private double ownRecordRate;
+  private double recordCostRate;
   private long committedMs = ReplicaContext.NEVER_MS;
 
   BlockShares(EpochContext context) {
@@ -56,6 +60,7 @@ final class BlockShares {
     }
     recordRate *= decay;
     ownRecordRate *= decay;
+    recordCostRate *= decay;
     if (!block.hasParts() || context.selfIndex < 0) {
       return;
     }
@@ -70,6 +75,11 @@ final class BlockShares {
     }
     for (RangeRecord record : block.listRecords()) {
       recordRate += increment;
+      recordCostRate +=
+          increment
+              * (record.attestation() instanceof VoterAttestation.Aggregate
+                  ? RECORDS_PER_AGGREGATE
+                  : 1);
       ownRecordRate += isSignedBySelf(record) ? increment : 0;
     }
   }
@@ -122,7 +132,7 @@ final class BlockShares {
 
   /** Returns whether blocks hold so many records that the leader may lack the time for more. */
   boolean areRecordsSaturated() {
-    return recordRate >= SATURATED_RATE;
+    return recordCostRate >= SATURATED_RATE;
   }
 
   /** Returns whether this node has at least a quarter of its weight's part of the records. */

@@ -2,6 +2,9 @@ package coop.cirrane.consensus.records;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import coop.cirrane.consensus.host.EpochContext;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.range.RangeRecord;
@@ -66,6 +69,11 @@ public final class RecordPacker {
     int recordCount;
     int byteCount;
     int selectedCount;
+
+    /** The ranges of the taken records on cold pages, which a block pays for once. */
+    final RangeSet<Long> coldNumbers = TreeRangeSet.create();
+
+    boolean isColdLoadExhausted;
 
     Capacity(int recordCount, int byteCount) {
       this.recordCount = recordCount;
@@ -146,7 +154,10 @@ public final class RecordPacker {
       if (members.size() < minSize) {
         singles.addAll(members);
       } else if (summedGroups.size() < MAX_AGGREGATE_COUNT) {
-        summedGroups.add(members); // A further group waits, since its singles would cost more.
+        summedGroups.add(members);
+      } else {
+        // A further group waits, since its singles would cost more.
+        members.stream().filter(pool::isMarked).forEach(singles::add);
       }
     }
     singles.addAll(takeAggregates(summedGroups));
@@ -243,7 +254,18 @@ public final class RecordPacker {
   }
 
   private boolean isOfferable(PooledRecord pooled) {
-    return !getCapacity(pooled).isExhausted() && pool.isReady(pooled, parent);
+    Capacity capacity = getCapacity(pooled);
+    return !capacity.isExhausted()
+        && pool.isReady(pooled, parent)
+        && !(capacity.isColdLoadExhausted && addsColdLoad(capacity, pooled.getRecord()));
+  }
+
+  private boolean addsColdLoad(Capacity capacity, RangeRecord record) {
+    return !pool.quota.isHot(record, parent) && !capacity.coldNumbers.encloses(getNumbers(record));
+  }
+
+  private static Range<Long> getNumbers(RangeRecord record) {
+    return Range.closedOpen(record.choices().firstNumber(), record.choices().lastNumber() + 1);
   }
 
   private Capacity getCapacity(PooledRecord pooled) {
@@ -262,10 +284,19 @@ public final class RecordPacker {
       case null -> {
         capacity.recordCount--;
         capacity.byteCount -= estimateByteCount(record);
+        if (addsColdLoad(capacity, record)) {
+          capacity.coldNumbers.add(getNumbers(record));
+        }
         takenRecords.addAll(members);
         members.forEach(pool.table::removeRecord);
       }
-      case BLOCK_FULL -> capacity.recordCount = 0;
+      case BLOCK_FULL -> {
+        if (addsColdLoad(capacity, record)) {
+          capacity.isColdLoadExhausted = true;
+        } else {
+          capacity.recordCount = 0;
+        }
+      }
       case NO_TOKEN -> members.forEach(pooled -> pool.onTokenMissing(pooled, parent));
       case FUTURE_ANCHOR -> members.forEach(pooled -> pooled.isAssessed = false);
       case UNKNOWN_SIGNER, FENCED, UNUSABLE_ANCHOR, NOTHING_NEW, TOO_LARGE -> {

@@ -132,7 +132,11 @@ public final class RecordPool {
           && (readUs < MAX_READ_US_PER_STEP || quota.isHot(record, parent))) {
         RecordAssessment assessment = parent.assessRecord(record, timestampMs);
         pooled.readUs = quota.estimateReadUs(record, parent, assessment);
-        readUs += pooled.readUs;
+        // Nodes that return together share the pages of their late records, which are read once.
+        readUs +=
+            assessment.bucket() == TokenBucket.LATE && context.getNowMs() < endMs
+                ? 0
+                : pooled.readUs;
         if (assessment.refusal().isEmpty()) {
           pooled.setUseful(context, assessment, timestampMs);
         } else {

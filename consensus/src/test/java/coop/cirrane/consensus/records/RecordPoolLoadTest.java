@@ -261,6 +261,43 @@ class RecordPoolLoadTest {
     assertEquals(Choice.YES, fixture.getRecordedChoice(4L * pageCount - 1, 1));
   }
 
+  /** Each range needs most of the cold load of a block's late records. */
+  @Test
+  void aBlockWithoutColdLoadToSpareTakesLateRecordsOnTheSamePagesAndOnHotOnes() {
+    PoolFixture fixture = new PoolFixture(100);
+    int pageCount = 200;
+    for (int pageIndex = 0; pageIndex < 2 * pageCount; pageIndex++) {
+      fixture.chain.vote(fixture.openProposal(), "y", IntStream.range(0, 70).toArray());
+    }
+    fixture.makePagesCold();
+    long hotNumber = fixture.openProposal();
+    fixture.chain.vote(hotNumber, "y", IntStream.range(0, 70).toArray());
+    for (int nodeIndex = 70; nodeIndex < 100; nodeIndex++) {
+      fixture.send(nodeIndex, fixture.signSingle(0, "y".repeat(pageCount), nodeIndex));
+      fixture.send(nodeIndex, fixture.signSingle(pageCount, "y".repeat(pageCount), nodeIndex));
+      fixture.send(nodeIndex, fixture.signSingle(hotNumber, "y", nodeIndex));
+    }
+
+    assertEquals(60, fixture.commitBlock().size());
+    assertEquals(30, fixture.commitBlock().size());
+  }
+
+  @Test
+  void aMarkedRecordDoesNotWaitWithItsGroupForAnAggregate() {
+    PoolFixture fixture = new PoolFixture(100);
+    long number = fixture.openProposals(20, 600_000);
+    for (int offset = 0; offset < 20; offset++) {
+      fixture.sendEqualRecords(number + offset, "y", offset < 19 ? 0 : 10, 30);
+    }
+    fixture.chain.advanceTime(1_000);
+
+    fixture.pool.addEscalatedRecord(10, fixture.signSingle(number + 19, "y", 10));
+    fixture.commitBlock();
+
+    assertEquals(Choice.YES, fixture.getRecordedChoice(number + 19, 10));
+    assertEquals(Choice.BLANK, fixture.getRecordedChoice(number + 19, 11));
+  }
+
   @Test
   void variantsOfOneBallotCostFewVerifications() {
     PoolFixture fixture = new PoolFixture(100);
