@@ -73,10 +73,16 @@ final class EpochVerifier {
 
   /** Like {@link #verifyDirectVote}, but blames nobody for an invalid signature. */
   Optional<OfVote> createVoteIfValid(int signerIndex, Statement statement, BlsSignature signature) {
-    return scheme
-        .aggregate(List.of(signature))
-        .map(compressed -> createVote(signerIndex, statement, compressed))
-        .filter(this::isValid);
+    return compressVote(createVote(signerIndex, statement, signature)).filter(this::isValid);
+  }
+
+  /** Returns a vote of one signer in its encodable form, unless its signature is malformed. */
+  Optional<OfVote> compressVote(OfVote vote) {
+    return vote.attestation() instanceof Attestation.Aggregate aggregate
+        ? scheme
+            .aggregate(List.of(aggregate.signature()))
+            .map(compressed -> createVote(getSignerIndex(vote), vote.statement(), compressed))
+        : Optional.of(vote);
   }
 
   boolean isValid(OfVote vote) {

@@ -14,6 +14,11 @@ final class HeldRecord {
   final RangeRecord record;
   final int voterNumber;
 
+  /** The range of its numbers, which spares most comparisons a read of its choices. */
+  private final long firstNumber;
+
+  private final long lastNumber;
+
   /** The epoch that its message named; once it is verified, one whose keys verify it. */
   long epoch;
 
@@ -77,7 +82,9 @@ final class HeldRecord {
     epoch = signed.epoch();
     record = signed.record();
     this.voterNumber = voterNumber;
-    nextNumber = record.choices().firstNumber();
+    firstNumber = record.choices().firstNumber();
+    lastNumber = record.choices().lastNumber();
+    nextNumber = firstNumber;
   }
 
   /** Identity, as in {@link Object}. */
@@ -106,8 +113,8 @@ final class HeldRecord {
   }
 
   boolean conflictsWith(RangeRecord other) {
-    return record.choices().firstNumber() <= other.choices().lastNumber()
-        && other.choices().firstNumber() <= record.choices().lastNumber()
+    return firstNumber <= other.choices().lastNumber()
+        && other.choices().firstNumber() <= lastNumber
         && record.choices().findConflict(other.choices()).isPresent();
   }
 }

@@ -267,7 +267,7 @@ final class RecordChecker {
       }
       List<HeldRecord> candidates = records.listRecords(held.voterNumber);
       remainingWork -= candidates.size() / 16;
-      if (candidates.stream().noneMatch(other -> held.conflictsWith(other.record))) {
+      if (candidates.stream().noneMatch(other -> other.conflictsWith(held.record))) {
         records.setDueMs(held, Long.MAX_VALUE);
         records.markFinished(held);
       }

@@ -291,7 +291,11 @@ final class VoteTable implements EpochVerifier.Listener {
     return getCurrent.get().isActive(window.start);
   }
 
-  /** Returns a signer's highest vote of each kind among the current epoch's windows in memory. */
+  /**
+   * Returns a signer's highest vote of each kind among the current epoch's windows in memory, for
+   * that signer alone. One that it has sent itself stays unverified: after a restart of all nodes,
+   * each would spend seconds on those pairings.
+   */
   List<OfVote> listHighestVotes(int signerIndex) {
     Map<VoteKind, OfVote> highest = new EnumMap<>(VoteKind.class);
     for (VoteWindow window :
@@ -306,12 +310,12 @@ final class VoteTable implements EpochVerifier.Listener {
                       BinaryOperator.maxBy(
                           Comparator.comparingLong(each -> each.statement().view()))));
     }
-    long epochNumber = getCurrent.get().getNumber();
     return highest.values().stream()
         .flatMap(
             vote ->
-                getWindow(new EpochView(epochNumber, vote.statement().view()))
-                    .verifyVote(vote)
+                getWindow(new EpochView(getCurrent.get().getNumber(), vote.statement().view()))
+                    .verifier
+                    .compressVote(vote)
                     .stream())
         .toList();
   }

@@ -28,6 +28,12 @@ final class PeerAnswers {
    */
   private static final int MAX_WITNESS_WINDOW_LEAD = 64;
 
+  /**
+   * A round asks at most this many nodes that have answered. After a restart of all nodes, their
+   * repeated answers would delay the connections to the others.
+   */
+  private static final int MAX_REPEATED_QUERY_COUNT = 64;
+
   private final EpochContext context;
   private final long nonce;
   private final BitSet answeredNodes = new BitSet();
@@ -68,8 +74,19 @@ final class PeerAnswers {
   private void sendQueries(boolean isReady, boolean isFullRound) {
     BitSet skippedNodes =
         isReady ? answeredNodes : isFullRound && isStalled() ? new BitSet() : readyNodes;
+    BitSet repeatedNodes = (BitSet) answeredNodes.clone();
+    repeatedNodes.andNot(skippedNodes);
+    int[] repeatedIndexes = repeatedNodes.stream().toArray();
+    int period = Math.ceilDiv(repeatedIndexes.length, MAX_REPEATED_QUERY_COUNT);
+    for (int position = 0; position < repeatedIndexes.length; position++) {
+      repeatedNodes.set(
+          repeatedIndexes[position], isFullRound || (position + roundCount) % period == 0);
+    }
     context.send(
-        context.schedule.streamNodesByWeight().filter(index -> !skippedNodes.get(index)),
+        context
+            .schedule
+            .streamNodesByWeight()
+            .filter(index -> !answeredNodes.get(index) || repeatedNodes.get(index)),
         new Message.RecoveryQuery(context.getEpochNumber(), nonce, isReady));
   }
 
