@@ -3,6 +3,7 @@ package coop.cirrane.ledger.values;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import coop.cirrane.core.proposal.ValueSchedule;
 import coop.cirrane.core.values.ValueVersion;
 import coop.cirrane.ledger.table.KeyVersion;
@@ -19,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  * block can write thousands of keys with 400 versions each, so it keeps at most their start times.
  */
 final class KeyEdit {
+  /** The size of a stored schedule, and the starts of its first two versions and its latest. */
+  private record Bounds(
+      int earlierCount, long firstStartMs, long secondStartMs, long lastStartMs) {}
+
   final byte[] mapKey;
   private final @Nullable LeafSummary storedLeaf;
   private final RowSource rows;
@@ -29,8 +34,11 @@ final class KeyEdit {
   /** The scheduled writes since then, each as a record of one version. Null if there is none. */
   private @Nullable List<KeyRecord> scheduledWrites;
 
-  /** 0 until the stored record is read. */
-  private int maxStoredEarlierCount;
+  /** Null until the stored record is read. */
+  private @Nullable Bounds bounds;
+
+  /** Whether the whole stored schedule must be read and hashed again. */
+  private boolean needsRewrite;
 
   /** The starts after the block's time, ascending. Null until the key may be at its limit. */
   private long @Nullable [] scheduledStartsMs;
@@ -56,21 +64,62 @@ final class KeyEdit {
    * startMs}.
    */
   boolean isScheduleFull(long startMs, long timestampMs) {
-    return countVersionsAtMost() >= ValueMap.MAX_SCHEDULED_VERSIONS
+    int count = 1 + (scheduledWrites == null ? 0 : scheduledWrites.size());
+    if (replacement == null && hasStoredSchedule()) {
+      count += getBounds().earlierCount();
+      if (checkAppend(startMs, timestampMs)) {
+        return count - (getBounds().firstStartMs() > timestampMs ? 0 : 1)
+            >= ValueMap.MAX_SCHEDULED_VERSIONS;
+      }
+    }
+    return count >= ValueMap.MAX_SCHEDULED_VERSIONS
         && countRetained(getScheduledStarts(timestampMs), startMs)
             >= ValueMap.MAX_SCHEDULED_VERSIONS;
   }
 
-  /** Reads no segment. */
-  private int countVersionsAtMost() {
-    int count = 1 + (scheduledWrites == null ? 0 : scheduledWrites.size());
-    if (replacement != null || storedLeaf == null || !storedLeaf.hasEarlierVersions()) {
-      return count;
+  private boolean hasStoredSchedule() {
+    return storedLeaf != null && storedLeaf.hasEarlierVersions();
+  }
+
+  private Bounds getBounds() {
+    if (bounds == null) {
+      StoredRecord stored = RecordWriter.readHead(rows, mapKey, requireNonNull(storedLeaf));
+      ScheduleSummary summary = stored.summary();
+      long lastStartMs = stored.head().latest().getStartMs();
+      if (summary != null) {
+        bounds =
+            new Bounds(
+                summary.earlierCount(),
+                summary.firstStartMs(),
+                summary.secondStartMs(),
+                lastStartMs);
+      } else {
+        KeyRecord record = stored.readSegments(rows, mapKey);
+        bounds =
+            new Bounds(
+                record.earlier().size(),
+                record.getVersion(0).getStartMs(),
+                record.getVersion(1).getStartMs(),
+                lastStartMs);
+      }
     }
-    if (maxStoredEarlierCount == 0) {
-      maxStoredEarlierCount = RecordWriter.readHead(rows, mapKey, storedLeaf).countEarlierAtMost();
-    }
-    return count + maxStoredEarlierCount;
+    return bounds;
+  }
+
+  /**
+   * Returns whether neither a version that starts at {@code startMs} nor one of an earlier call
+   * removes a version. Requires a stored schedule.
+   */
+  @CanIgnoreReturnValue
+  private boolean checkAppend(long startMs, long timestampMs) {
+    long lastStartMs =
+        scheduledWrites == null
+            ? getBounds().lastStartMs()
+            : scheduledWrites.getLast().latest().getStartMs();
+    needsRewrite |=
+        ValueSchedule.isCancelled(lastStartMs, startMs)
+            || getBounds().secondStartMs() <= timestampMs;
+    return !needsRewrite;
   }
 
   private static int countRetained(long[] startsMs, long startMs) {
@@ -108,6 +157,9 @@ final class KeyEdit {
 
   void addVersion(ValueVersion version, byte[] value) {
     long timestampMs = version.changedMs();
+    if (hasStoredSchedule()) {
+      checkAppend(version.getStartMs(), timestampMs);
+    }
     KeyRecord write = new KeyRecord(List.of(), false, version, value);
     if (version.getStartMs() <= timestampMs || getVersion().equals(KeyVersion.UNSET)) {
       replaceVersions(write);
@@ -142,14 +194,15 @@ final class KeyEdit {
     }
 
     StoredRecord stored = RecordWriter.readHead(rows, mapKey, storedLeaf);
+    if (!needsRewrite && stored.summary() != null) {
+      return records.writeHead(
+          mapKey, stored.appendVersions(mapKey, requireNonNull(scheduledWrites), changes), false);
+    }
     KeyRecord previous = stored.readSegments(rows, mapKey);
     KeyRecord record = applyScheduledWrites(replacement != null ? replacement : previous, changes);
     obsolete.addRows(
         mapKey,
-        previous.earlier().stream()
-            .map(ValueVersion::version)
-            .filter(version -> !record.hasEarlier(version))
-            .toList(),
+        previous.listEarlierVersionsNotIn(record),
         stored.segmentIds().stream().filter(id -> !record.hasEarlier(id)).toList());
     return records.writeRecord(
         mapKey, record, stored.segmentIds().stream().filter(record::hasEarlier).toList(), false);

@@ -69,6 +69,21 @@ record KeyRecord(
     return findEarlierIndex(version) >= 0;
   }
 
+  /** Returns the numbers of the earlier versions that {@code next} lacks, ascending. */
+  List<Long> listEarlierVersionsNotIn(KeyRecord next) {
+    List<Long> versions = new ArrayList<>();
+    int nextIndex = 0;
+    for (ValueVersion version : earlier) {
+      if (nextIndex < next.earlier.size()
+          && next.earlier.get(nextIndex).version() == version.version()) {
+        nextIndex++;
+      } else {
+        versions.add(version.version());
+      }
+    }
+    return versions;
+  }
+
   /** Returns the record after the write of a version that starts after its block's time. */
   KeyRecord addScheduledVersion(ValueVersion version, byte[] newValue) {
     long timestampMs = version.changedMs();

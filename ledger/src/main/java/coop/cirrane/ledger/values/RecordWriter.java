@@ -52,7 +52,11 @@ final class RecordWriter {
   /** See {@link StoredRecord#writeSegments} for {@code retainedSegmentIds}. */
   LeafSummary writeRecord(
       byte[] mapKey, KeyRecord record, List<Long> retainedSegmentIds, boolean isNewKey) {
-    StoredRecord stored = StoredRecord.writeSegments(mapKey, record, retainedSegmentIds, changes);
+    return writeHead(
+        mapKey, StoredRecord.writeSegments(mapKey, record, retainedSegmentIds, changes), isNewKey);
+  }
+
+  LeafSummary writeHead(byte[] mapKey, StoredRecord stored, boolean isNewKey) {
     long location = OWN_ROW;
     if (isNewKey) {
       location = packNumber * PACK_BYTES + pack.size();
@@ -65,10 +69,10 @@ final class RecordWriter {
       changes.putRow(RowKeys.forRecord(mapKey), row.copyBytes());
     }
     return new LeafSummary(
-        record.hashLeaf(mapKey, hasher),
-        record.latest().version(),
-        record.latest().ledgerIndex(),
-        !record.earlier().isEmpty(),
+        stored.hashLeaf(mapKey, hasher),
+        stored.head().latest().version(),
+        stored.head().latest().ledgerIndex(),
+        stored.summary() != null || !stored.head().earlier().isEmpty(),
         location);
   }
 

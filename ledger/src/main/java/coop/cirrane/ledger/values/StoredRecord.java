@@ -1,10 +1,16 @@
 package coop.cirrane.ledger.values;
 
+import static java.util.Objects.requireNonNull;
+
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.ByteWriter;
+import coop.cirrane.core.codec.Digest;
+import coop.cirrane.core.values.ValueHashes;
+import coop.cirrane.core.values.ValuePeriod;
 import coop.cirrane.core.values.ValueVersion;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored form of a {@link KeyRecord}. A long schedule is split into segments, which are rows
@@ -13,24 +19,37 @@ import java.util.List;
  *
  * @param segmentIds ascending; empty for a short schedule, and in the rows of release 0.4.0
  * @param firstVersion the record's first version, below which the first segment is obsolete
+ * @param summary null for a short schedule, and in rows from before summaries were stored
  * @param head the record without the versions that its segments hold
  */
-record StoredRecord(List<Long> segmentIds, long firstVersion, KeyRecord head) {
+record StoredRecord(
+    List<Long> segmentIds, long firstVersion, @Nullable ScheduleSummary summary, KeyRecord head) {
   static final int SEGMENT_VERSION_COUNT = 32;
 
-  /** Starts a row with segments. Any other row starts with a lower count. */
+  /** Each precedes an optional part of a row. The head starts with a lower count. */
   private static final byte[] SEGMENTS_PREFIX =
       new ByteWriter().writeCount(ValueMap.MAX_SCHEDULED_VERSIONS + 1).toBytes();
 
+  private static final byte[] SUMMARY_PREFIX =
+      new ByteWriter().writeCount(ValueMap.MAX_SCHEDULED_VERSIONS + 2).toBytes();
+
   static StoredRecord readRow(ByteReader reader, LeafSummary leaf) {
+    ScheduleSummary summary =
+        reader.skipIfEqual(SUMMARY_PREFIX) ? ScheduleSummary.read(reader) : null;
     boolean hasSegments = reader.skipIfEqual(SEGMENTS_PREFIX);
     List<Long> segmentIds = hasSegments ? VarLongs.readAscending(reader) : List.of();
     long firstVersion = hasSegments ? VarLongs.read(reader) : 0;
     return new StoredRecord(
-        segmentIds, firstVersion, KeyRecord.readRow(reader, leaf.version(), leaf.ledgerIndex()));
+        segmentIds,
+        firstVersion,
+        summary,
+        KeyRecord.readRow(reader, leaf.version(), leaf.ledgerIndex()));
   }
 
   void writeRow(ByteWriter writer) {
+    if (summary != null) {
+      writer.writeFixed(SUMMARY_PREFIX).write(summary);
+    }
     if (!segmentIds.isEmpty()) {
       VarLongs.writeAscending(writer.writeFixed(SEGMENTS_PREFIX), segmentIds);
       VarLongs.write(writer, firstVersion);
@@ -47,25 +66,65 @@ record StoredRecord(List<Long> segmentIds, long firstVersion, KeyRecord head) {
       byte[] mapKey, KeyRecord record, List<Long> retainedIds, RowChanges changes) {
     List<ValueVersion> earlier = record.earlier();
     if (retainedIds.isEmpty() && earlier.size() < SEGMENT_VERSION_COUNT) {
-      return new StoredRecord(List.of(), 0, record);
+      return new StoredRecord(List.of(), 0, null, record);
     }
-    List<Long> segmentIds = new ArrayList<>(retainedIds);
     int index = retainedIds.isEmpty() ? 0 : record.findEarlierIndex(retainedIds.getLast()) + 1;
-    for (; index + SEGMENT_VERSION_COUNT <= earlier.size(); index += SEGMENT_VERSION_COUNT) {
-      List<ValueVersion> segment = earlier.subList(index, index + SEGMENT_VERSION_COUNT);
-      segmentIds.add(segment.getLast().version());
-      changes.putRow(
-          RowKeys.forSegment(mapKey, segmentIds.getLast()),
-          new ByteWriter().writeList(segment).toBytes());
-    }
     return new StoredRecord(
-        segmentIds,
-        earlier.getFirst().version(),
-        record.withEarlier(earlier.subList(index, earlier.size())));
+            retainedIds,
+            earlier.getFirst().version(),
+            ScheduleSummary.create(record),
+            record.withEarlier(earlier.subList(index, earlier.size())))
+        .writeFullSegments(mapKey, changes);
   }
 
-  int countEarlierAtMost() {
-    return SEGMENT_VERSION_COUNT * segmentIds.size() + head.earlier().size();
+  private StoredRecord writeFullSegments(byte[] mapKey, RowChanges changes) {
+    List<ValueVersion> earlier = head.earlier();
+    List<Long> ids = new ArrayList<>(segmentIds);
+    int index = 0;
+    for (; index + SEGMENT_VERSION_COUNT <= earlier.size(); index += SEGMENT_VERSION_COUNT) {
+      List<ValueVersion> segment = earlier.subList(index, index + SEGMENT_VERSION_COUNT);
+      ids.add(segment.getLast().version());
+      changes.putRow(
+          RowKeys.forSegment(mapKey, ids.getLast()), new ByteWriter().writeList(segment).toBytes());
+    }
+    return new StoredRecord(
+        ids, firstVersion, summary, head.withEarlier(earlier.subList(index, earlier.size())));
+  }
+
+  /**
+   * Returns the record after {@code writes}, and adds its other new rows to {@code changes}.
+   * Requires a summary, and that the writes remove no version.
+   */
+  StoredRecord appendVersions(byte[] mapKey, List<KeyRecord> writes, RowChanges changes) {
+    ScheduleSummary next = requireNonNull(summary);
+    List<ValueVersion> earlier = new ArrayList<>(head.earlier());
+    KeyRecord last = head;
+    for (KeyRecord write : writes) {
+      changes.putRow(RowKeys.forEarlierValue(mapKey, last.latest().version()), last.value());
+      earlier.add(last.latest());
+      next = next.appendPeriod(new ValuePeriod(last.latest(), write.latest().getStartMs()));
+      last = write;
+    }
+    boolean hasUnknownVersions =
+        head.hasUnknownVersions() && next.firstStartMs() > last.latest().changedMs();
+    return new StoredRecord(
+            segmentIds,
+            firstVersion,
+            next,
+            new KeyRecord(earlier, hasUnknownVersions, last.latest(), last.value()))
+        .writeFullSegments(mapKey, changes);
+  }
+
+  /** Requires a summary, or else no segments. */
+  Digest hashLeaf(byte[] mapKey, ValueHashes hasher) {
+    return summary == null
+        ? head.hashLeaf(mapKey, hasher)
+        : hasher.hashLeaf(
+            mapKey,
+            head.latest(),
+            head.hasUnknownVersions(),
+            summary.earlierCount(),
+            summary.periods().computeRoot());
   }
 
   /** Returns the whole record. */

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import coop.cirrane.core.codec.ByteWriter;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.values.KeyLeaf;
+import coop.cirrane.core.values.ValueHashes;
 import coop.cirrane.core.values.ValueKey;
 import coop.cirrane.core.values.ValueQuery;
 import coop.cirrane.core.values.ValueVersion;
@@ -113,6 +114,36 @@ class LongScheduleTest {
     checkSchedule(keys.getFirst());
   }
 
+  /** The segments are deleted meanwhile, so a read of one would throw. */
+  @Test
+  void anAppendReadsNoSegmentAndGivesTheRootOfARewrite() {
+    List<ValueKey> keys = createKeys(1);
+    commitSchedules(keys, 330);
+    StateTable table = StateTable.openActive(model.rows);
+    List<StateChange> segments = new ArrayList<>();
+    table.scanState(
+        new byte[] {SEGMENT_PREFIX},
+        new byte[] {DELETION_PREFIX},
+        (key, row) -> segments.add(table.createPut(key, row)));
+    model.rows.writeState(
+        List.of(
+            table.createDeleteRange(new byte[] {SEGMENT_PREFIX}, new byte[] {DELETION_PREFIX})));
+    model.restart();
+    for (int index = 330; index < ValueMap.MAX_SCHEDULED_VERSIONS; index++) {
+      model.commitPut(keys.getFirst(), OptionalLong.of(FIRST_START_MS + index));
+    }
+    ValueKey key = keys.getFirst();
+    OptionalLong laterMs = OptionalLong.of(2 * FIRST_START_MS);
+    ValueMap map = model.store.load();
+    assertTrue(
+        map.edit(FIRST_START_MS - 1).checkPut("a", toBuffer(key.key()), laterMs).isPresent());
+    assertTrue(map.edit(FIRST_START_MS).checkPut("a", toBuffer(key.key()), laterMs).isEmpty());
+
+    model.rows.writeState(segments);
+    model.restart();
+    assertEquals(ValueMap.MAX_SCHEDULED_VERSIONS - 1, checkSchedule(key));
+  }
+
   @Test
   void aWholeScheduleInOneRowOfRelease04Continues() {
     List<ValueKey> keys = createKeys(1);
@@ -191,6 +222,12 @@ class LongScheduleTest {
 
   /** Compares the value at every seventh start with the model's. Returns the earlier count. */
   private int checkSchedule(ValueKey key) {
+    ValueMap map = model.store.load();
+    LeafSummary stored = TreeUpdate.start(map.tree, map::findRow).findLeaf(key.toBytes());
+    assertEquals(
+        RecordWriter.readRecord(map::findRow, key.toBytes(), stored)
+            .hashLeaf(key.toBytes(), new ValueHashes()),
+        stored.hash());
     ValueProver prover = model.store.findProver(model.rows.openSnapshot()).orElseThrow();
     KeyValue latest = model.versionsByKey.get(key).getLast();
     long endMs = Math.max(model.timestampMs, latest.effectiveMs().orElse(0));
