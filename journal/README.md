@@ -179,7 +179,7 @@ Most of these describe a bug and its fix. Those on sheets, ballot sets, late rec
 - **Leaders, stalls and forks:** [backlog-age](backlog-age.md), [barrier-congestion](barrier-congestion.md), [block-memory](block-memory.md),
   [disconnected-leader-keeps-windows](disconnected-leader-keeps-windows.md), [false-objections](false-objections.md),
   [heavy-node-without-honest-source](heavy-node-without-honest-source.md), [idle-nullify-votes](idle-nullify-votes.md), [ignored-branch](ignored-branch.md),
-  [light-nodes-down](light-nodes-down.md), [long-schedules-exhaust-heap](long-schedules-exhaust-heap.md), [many-weight-changes](many-weight-changes.md),
+  [light-nodes-down](light-nodes-down.md), [long-schedules-delay-blocks](long-schedules-delay-blocks.md), [long-schedules-exhaust-heap](long-schedules-exhaust-heap.md), [many-weight-changes](many-weight-changes.md),
   [mass-expiry-stalls-commit](mass-expiry-stalls-commit.md), [notarized-blocks-without-finalization](notarized-blocks-without-finalization.md),
   [slow-links](slow-links.md), [slow-node-misses-leaders](slow-node-misses-leaders.md), [stalled-views](stalled-views.md),
   [starved-tick-hides-cpu-shortage](starved-tick-hides-cpu-shortage.md), [timeout-cap-stops-chain](timeout-cap-stops-chain.md), [uncharged-costs](uncharged-costs.md)
