@@ -296,6 +296,28 @@ class BacklogTermTest extends ClusterTest {
     assertEquals(cluster.getNode(0), cluster.getLeader());
   }
 
+  /** Cold leaders open too few proposals for full batches, however many the clients repeat. */
+  @Test
+  void afterARestartOfAllNodesAnOmissionHasTheBoundOfABacklog() {
+    startCluster(4, 100);
+    cluster.getNodes().forEach(SimulatedNode::crash);
+    advanceSeconds(10);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runUntilReady(TIMEOUT);
+    leader = cluster.getLeader();
+    node = getFollowers().getFirst();
+    SignedProposal omitted = submit(node, 1, 1);
+    cluster
+        .getNetwork()
+        .setFilter(
+            (_, receiver, message) ->
+                !(receiver.equals(leader) && Messages.listProposals(message).contains(omitted)));
+
+    int termMs = runUntil(this::hasTermEnded, 10_000, () -> submit(leader, 0, 1));
+
+    assertTrue(termMs > 4_000 && termMs < 6_000, "the term lasted " + termMs + " ms");
+  }
+
   /** See journal/false-objections.md. */
   @Test
   @Tag("known-issue")

@@ -35,7 +35,10 @@ import org.jspecify.annotations.Nullable;
  * the node that accepted it. See journal/fair-admission.md.
  */
 public final class ProposalPool {
-  /** The same for a leader's pool and for an accepting node's queue. */
+  /**
+   * The limit of an accepting node's queue, and in a leader's pool both of the senders' reserves
+   * and of their excess.
+   */
   static final long MAX_QUEUED_BYTES = 16 << 20;
 
   private static final int PROPOSAL_OVERHEAD_BYTES = 512;
@@ -106,6 +109,12 @@ public final class ProposalPool {
 
   private long receivedByteCount;
 
+  /** What each sender may queue whatever the others do. */
+  private final long reservedByteCount;
+
+  /** What all senders have queued beyond their reserves. */
+  private long excessByteCount;
+
   /**
    * By sender, the one proposal that it has marked, in the order of the marks. A full pool may have
    * dropped it from the queues.
@@ -135,6 +144,7 @@ public final class ProposalPool {
     this.context = context;
     this.onWork = onWork;
     receivedByteCounts = new long[context.getNodeCount()];
+    reservedByteCount = MAX_QUEUED_BYTES / context.getNodeCount();
   }
 
   void onCommitted(Block block) {
@@ -177,10 +187,9 @@ public final class ProposalPool {
       }
       String memberId = signed.proposal().memberId();
       long senderByteCount = receivedByteCounts[senderIndex];
-      boolean isWithinShare = senderByteCount < MAX_QUEUED_BYTES / context.getNodeCount();
       boolean hasSpace =
-          receivedByteCount < MAX_QUEUED_BYTES && senderByteCount < MAX_QUEUED_BYTES / 4;
-      if ((isWithinShare || hasSpace)
+          excessByteCount < MAX_QUEUED_BYTES && senderByteCount < MAX_QUEUED_BYTES / 4;
+      if ((senderByteCount < reservedByteCount || hasSpace)
           && context.epoch.snapshot().findMember(memberId).isPresent()) {
         enqueue(new Received(senderIndex, signed, nowMs));
       }
@@ -454,6 +463,7 @@ public final class ProposalPool {
     Arrays.fill(receivedByteCounts, 0);
     lateBySender.clear();
     receivedByteCount = 0;
+    excessByteCount = 0;
     isEmptyBlockRequested = false;
   }
 
@@ -481,7 +491,9 @@ public final class ProposalPool {
   }
 
   private void addReceivedBytes(int senderIndex, long byteCount) {
+    excessByteCount -= Math.max(0, receivedByteCounts[senderIndex] - reservedByteCount);
     receivedByteCounts[senderIndex] += byteCount;
+    excessByteCount += Math.max(0, receivedByteCounts[senderIndex] - reservedByteCount);
     receivedByteCount += byteCount;
   }
 

@@ -6,6 +6,7 @@ import coop.cirrane.consensus.protocol.Inputs;
 import coop.cirrane.consensus.protocol.Message;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
@@ -66,7 +67,14 @@ final class InputMarks {
   }
 
   boolean isMarkedBefore(Inputs input, long timeMs) {
-    return marks.stream().anyMatch(mark -> mark.markedMs < timeMs && mark.input.equals(input));
+    return findMarkedMs(input).filter(markedMs -> markedMs < timeMs).isPresent();
+  }
+
+  Optional<Long> findMarkedMs(Inputs input) {
+    return marks.stream()
+        .filter(mark -> mark.input.equals(input))
+        .map(mark -> mark.markedMs)
+        .findFirst();
   }
 
   /** The next leader has seen no mark. */

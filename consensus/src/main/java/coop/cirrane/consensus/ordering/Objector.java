@@ -189,11 +189,11 @@ public final class Objector {
     } else if (!input.records().isEmpty() && !pipeline.isPrompt(input.records().getFirst())) {
       kind = "a record on old or decided proposals";
     }
-    return "%s (min_wait_ms %s, marked %s, backlog %s, usual_rate %s, node_weight %s)"
+    return "%s (min_wait_ms %s, marked_ms %s, backlog %s, usual_rate %s, node_weight %s)"
         .formatted(
             kind,
             omission.waitMs(),
-            marks.isMarkedBefore(input, Long.MAX_VALUE),
+            marks.findMarkedMs(input).map(markedMs -> context.getNowMs() - markedMs).orElse(0L),
             availability.hasBacklog(),
             availability.hasUsualRate(),
             context.getWeight(context.selfIndex));

@@ -4,6 +4,7 @@ import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.consensus.host.Tuning;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.ledger.LedgerState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,10 @@ public final class BacklogMonitor {
   private static final double USUAL_RATE_MS = 60_000;
 
   private final ReplicaContext replica;
+
+  /** That of the last block before this process started, if the ledger had one. */
+  private final long storedTimestampMs;
+
   private double meanByteCount;
   private long fullBatchCount;
 
@@ -35,6 +40,8 @@ public final class BacklogMonitor {
 
   public BacklogMonitor(ReplicaContext replica) {
     this.replica = replica;
+    LedgerState stored = replica.getFinalizedState();
+    storedTimestampMs = stored.height() == 0 ? Long.MAX_VALUE : stored.timestampMs();
   }
 
   public void onCommitted(Block block) {
@@ -45,10 +52,13 @@ public final class BacklogMonitor {
     recentByteRate = updateRate(recentByteRate, RECENT_RATE_MS, elapsedMs, block);
     usualByteRate = updateRate(usualByteRate, USUAL_RATE_MS, elapsedMs, block);
     long ageMs = replica.host().getWallTimeMs() - getWaitStartMs(block.header());
+    // If the ledger stopped with this node, the blocks of cold leaders are too few to show it.
+    boolean followsOutage =
+        parent == null && block.header().timestampMs() - Tuning.TERM_WORK_MS >= storedTimestampMs;
     parent = block.header();
     boolean isLate = ageMs >= replica.config().viewTimeoutMs();
     // After an outage, the mean would need several blocks.
-    if (isLate && fullBatchCount > 0) {
+    if (followsOutage || (isLate && fullBatchCount > 0)) {
       backlogMs = replica.getNowMs();
     } else if (isLate || fullBatchCount >= MIN_FULL_BATCH_COUNT) {
       renewBacklog();

@@ -2,6 +2,7 @@ package coop.cirrane.consensus.mempool;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import com.google.common.reflect.Reflection;
 import coop.cirrane.consensus.records.PoolFixture;
@@ -62,6 +63,22 @@ class ProposalPoolTest {
     pool.markProposal(1, dropped);
 
     assertTrue(takeProposals().contains(dropped));
+  }
+
+  @Test
+  void sendersWithinTheirReservesLeaveTheSharedSpaceToABusyOne() {
+    for (int senderIndex = 0; senderIndex < NODE_COUNT; senderIndex++) {
+      var _ = sendProposal(senderIndex, 14_000);
+      var _ = sendProposal(senderIndex, 14_000);
+    }
+    SignedProposal last = sendProposal(1, 1);
+
+    while (pool.hasProposals()) {
+      if (takeProposals().contains(last)) {
+        return;
+      }
+    }
+    fail("the pool has dropped a proposal");
   }
 
   @Test
