@@ -176,19 +176,21 @@ Most of these describe a bug and its fix. Those on sheets, ballot sets, late rec
 
 ### Consensus
 
-- **Leaders, stalls and forks:** [backlog-age](backlog-age.md), [barrier-congestion](barrier-congestion.md), [block-memory](block-memory.md),
-  [disconnected-leader-keeps-windows](disconnected-leader-keeps-windows.md), [false-objections](false-objections.md),
+- **Leaders, stalls and forks:** [backlog-age](backlog-age.md), [backlogs-overflow-pool](backlogs-overflow-pool.md), [barrier-congestion](barrier-congestion.md),
+  [block-memory](block-memory.md), [disconnected-leader-keeps-windows](disconnected-leader-keeps-windows.md), [false-objections](false-objections.md),
   [heavy-node-without-honest-source](heavy-node-without-honest-source.md), [idle-nullify-votes](idle-nullify-votes.md), [ignored-branch](ignored-branch.md),
-  [light-nodes-down](light-nodes-down.md), [long-schedules-delay-blocks](long-schedules-delay-blocks.md), [long-schedules-exhaust-heap](long-schedules-exhaust-heap.md), [many-weight-changes](many-weight-changes.md),
-  [mass-expiry-stalls-commit](mass-expiry-stalls-commit.md), [notarized-blocks-without-finalization](notarized-blocks-without-finalization.md),
-  [slow-links](slow-links.md), [slow-node-misses-leaders](slow-node-misses-leaders.md), [stalled-views](stalled-views.md),
-  [starved-tick-hides-cpu-shortage](starved-tick-hides-cpu-shortage.md), [timeout-cap-stops-chain](timeout-cap-stops-chain.md), [uncharged-costs](uncharged-costs.md)
+  [late-records-share-cold-pages](late-records-share-cold-pages.md), [light-nodes-down](light-nodes-down.md),
+  [long-schedules-delay-blocks](long-schedules-delay-blocks.md), [long-schedules-exhaust-heap](long-schedules-exhaust-heap.md),
+  [many-weight-changes](many-weight-changes.md), [mass-expiry-stalls-commit](mass-expiry-stalls-commit.md),
+  [notarized-blocks-without-finalization](notarized-blocks-without-finalization.md), [slow-links](slow-links.md), [slow-node-misses-leaders](slow-node-misses-leaders.md),
+  [stalled-views](stalled-views.md), [starved-tick-hides-cpu-shortage](starved-tick-hides-cpu-shortage.md), [timeout-cap-stops-chain](timeout-cap-stops-chain.md),
+  [uncharged-costs](uncharged-costs.md)
 - **Clocks:** [future-block-time](future-block-time.md), [slow-clock-rollback](slow-clock-rollback.md), [slow-clock-stale-value](slow-clock-stale-value.md),
   [slow-link-hides-wrong-clock](slow-link-hides-wrong-clock.md), [unprobed-clock](unprobed-clock.md), [wrong-clock-selects-answers](wrong-clock-selects-answers.md)
 - **Restarts:** [copied-journal-blocks-fence](copied-journal-blocks-fence.md), [recovering-node-never-prunes](recovering-node-never-prunes.md),
   [recovery-query-verifies-all-sets](recovery-query-verifies-all-sets.md), [recovery-reply-limit](recovery-reply-limit.md),
-  [restarts-end-windows](restarts-end-windows.md), [restored-cluster-status](restored-cluster-status.md), [restored-nodes-report-ready](restored-nodes-report-ready.md),
-  [sigterm-hangs-on-submission](sigterm-hangs-on-submission.md)
+  [restart-of-all-nodes](restart-of-all-nodes.md), [restarts-end-windows](restarts-end-windows.md), [restored-cluster-status](restored-cluster-status.md),
+  [restored-nodes-report-ready](restored-nodes-report-ready.md), [sigterm-hangs-on-submission](sigterm-hangs-on-submission.md)
 - **Admission and withdrawals:** [backlog-delays-other-client](backlog-delays-other-client.md), [backlog-resend](backlog-resend.md), [colliding-keys](colliding-keys.md),
   [flood-starves-member](flood-starves-member.md), [large-withdrawals](large-withdrawals.md), [many-members-fill-in-flight-limit](many-members-fill-in-flight-limit.md),
   [oversized-submission](oversized-submission.md), [quotas-across-changes](quotas-across-changes.md), [shared-withdrawal-slots](shared-withdrawal-slots.md),

@@ -244,3 +244,39 @@ The next thing to try is a rule under which objections end no term while the cha
 
 The questions: do [marked inputs](marked-inputs.md) end the loop of short terms after an overload, a partition, a power loss and a mass restart? What holds delayed votes under 6,000 a second: a limit of the leader, its core, or the followers' cores?
 And what do 600 restarted nodes compute before they are ready? One machine has neither the 600 senders of records nor the delays that the opening window measures.
+
+One run of `5c34c2db`, with seven nodes on a machine, async-profiler in every node, and shortened steps. Two vCPUs of each machine serve its network, and we had spared only one, so each sixth node lost a quarter of its core.
+Three of those fell up to 80 s behind, which probably explains the 15 to 95 unexpected expiries of each step from the pause on. No proposal was wrongly passed or rejected.
+
+| | `cold` | `delayed` | Return | `delayed` at 6,000/s | After a power loss |
+| --- | --- | --- | --- | --- | --- |
+| **A request: typical; slowest 1%; limit** | **343; 855; 170** | **460; 989; 120** | **479; 1,968; 120** | **846; 4% refused** | **52% without a receipt** |
+| Between two blocks: p50; p99 | 67; 112 | 142; 321 | 112; 210 | 157; 478 | 137; 878 |
+| Decisions; records per second | 2,971; 99 | 2,824; 3,158 | 4,368; 2,380 | 4,126; 3,161 | 1,744; 728 |
+| Received: half; 90%; last | 70; 83; 1,248 | 112; 137; 1,574 | 140; 295; 1,862 | 185; 385; 2,477 | 123; 271; 3,062 |
+| Executed | 75; 89; 1,218 | 122; 151; 2,765 | 195; 400; 2,390 | 231; 456; 5,653 | 135; 341; 3,203 |
+| Notarized | 125; 135; 192 | 171; 185; 231 | 403; 481; 898 | 389; 444; 648 | 398; 462; 1,134 |
+| Committed | 167; 177; 6,297 | 217; 231; 3,597 | 562; 694; 26,626 | 500; 639; 73,570 | 546; 941; 126,205 |
+| The median core's second: computing; kernel; disk; other tenants; idle | 444; 113; 4; 9; 399 | 506; 104; 4; 11; 347 | 641; 124; 2; 12; 175 | 663; 104; 2; 14; 149 | 605; 112; 1; 19; 187 |
+| Its threads: replica; collector; compilers | 259; 5; 142 | 275; 14; 83 | 342; 99; 59 | 367; 99; 26 | 295; 24; 173 |
+| The leader: replica; collector; idle | 642; 12; 0 | 568; 48; 0 | 429; 107; 245 | 599; 169; 6 | Five leaders |
+
+**Why the last ones were last.** They shared a core with the network. So did the leader of `delayed`, whose blocks came up to 90 ms late while the followers were a third idle. The pace of a leader thus depends on its machine, which may be all that separated 625 from 881 ms above.
+
+**The overload kept its leader**, and objections ended one term in the 20 s after it. The ledger decided 3,600 to 4,500 a second with the leader and the three heaviest nodes at the end of their cores, so no limit of the leader holds it back. Three changes of the pacing were tried in the same run, for 20 s each at 6,000/s:
+
+| Change | Decisions/s | Records/s | p50, ms | Objections |
+| --- | --- | --- | --- | --- |
+| None | 4,126 | 3,161 | 846 | 0 |
+| Twice the pause between records | 4,286 | 2,719 | 951 | 0 |
+| An opening window of 1 s, and blocks of a quarter of it | 4,570 | 2,096 | 1,152 | 1 |
+| 2.5 times the pause, a window of 0.8 s, and blocks at least 150 ms apart | 4,674 | 1,474 | 1,303 | 4 |
+
+Half the records gain 13%, because the cost follows the words of the records, and a late ballot is nearly alone in its word at any of these pauses. None was kept. The leader's replica thread is flat too: of 592 ms/s, counting has 49, the other execution 60,
+assessing 33, verifying 48, sending 23, receiving about 100, the detector 31, and the profiler could not attribute 125.
+
+The other steps found [an overflow of the leader's pool](backlogs-overflow-pool.md), [starved late records](late-records-share-cold-pages.md) and [the cost of a restart](restart-of-all-nodes.md). 40 weight changes stopped the receipts for 823 ms. Of 50 wiped nodes, 90% were ready after 43 s.
+
+## With those fixes
+
+The question: do the partition, the power loss and the mass restart now end without a loop of short terms, and with every receipt? Their causes need hundreds of senders.
