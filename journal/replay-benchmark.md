@@ -27,6 +27,7 @@ It leaves out the node's turns as a collector of votes and as a relay of records
 | Symptom | Cause | Remedy |
 | --- | --- | --- |
 | The node never cast a timely vote, and SHA-256 took 15 to 25% of its replica thread | It had started into the full load. The optimizing compiler then gets 6% of the core: after 55 s it had 2,280 methods in its queue, among them the caller of the SHA intrinsic. | The warm-up raises the rate gradually, and lends the compiler another core. The launcher now compiles that method first. |
+| A restarted node waited 6.5 s for a quorum of answers | The emulated peers refused its dials, so the heavy ones connected no sooner than the others | They listen, and take an escalated fence |
 | Blocks had 600 records, then 30 and 30 | All light voters learned of a block at the same moment | A random delay per voter |
 
 We first blamed the start of the flight recorder for the uncompiled code. The recording now starts with the process and is cut afterwards, but that changed nothing.

@@ -389,6 +389,7 @@ final class EmulatedCluster {
         inputs.fences().forEach(pool::addFence);
         inputs.proposals().forEach(pool::addProposal);
       }
+      case Message.InputEscalation(_, Inputs inputs) -> inputs.fences().forEach(pool::addFence);
       case Message.RecoveryQuery query ->
           peers.send(
               index,

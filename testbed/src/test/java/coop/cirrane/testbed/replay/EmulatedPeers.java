@@ -4,6 +4,7 @@ import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.node.NodeHost;
+import coop.cirrane.node.config.Addresses;
 import coop.cirrane.node.health.PeerHealth;
 import coop.cirrane.node.runtime.ReplicaThread;
 import coop.cirrane.node.runtime.Resources;
@@ -57,27 +58,29 @@ final class EmulatedPeers {
               0,
               network.genesis.snapshot().members(),
               Stream.concat(
-                      Stream.of(realNode, network.getNode(index)),
+                      Stream.of(realNode, network.getNode(index))
+                          .map(node -> copyNode(node, node.address())),
                       network
                           .streamEmulatedIndexes()
                           .filter(other -> other != index)
                           .limit(2)
-                          .mapToObj(network::getNode))
-                  .map(EmulatedPeers::removeWeight)
+                          .mapToObj(
+                              other -> copyNode(network.getNode(other), network.closedAddress)))
                   .toList());
       thread.execute(() -> transport.setSnapshot(snapshot));
+      transport.listen(Addresses.resolve(network.getNode(index).address(), 0));
       transports[index] = transport;
     }
   }
 
-  /** No node of a snapshot may hold a third of its weight. */
-  private static NodeInfo removeWeight(NodeInfo node) {
+  /** The copy has the weight 1, since no node of a snapshot may hold a third of its weight. */
+  private static NodeInfo copyNode(NodeInfo node, String address) {
     return new NodeInfo(
         node.nodeId(),
         node.memberId(),
         1,
         node.region(),
-        node.address(),
+        address,
         node.blsKey(),
         node.proofOfPossession(),
         node.ed25519Key(),

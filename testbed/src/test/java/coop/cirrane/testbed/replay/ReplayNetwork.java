@@ -53,14 +53,15 @@ final class ReplayNetwork {
   final URI webhookUrl;
   final String apiAddress;
 
-  /** A reserved loopback port on which nothing listens. The emulated nodes only dial. */
-  private final int closedPort;
+  /** Nothing listens here. The emulated nodes have its port on other loopback addresses. */
+  final String closedAddress;
 
   private final Map<String, MemberKey> memberKeys = new TreeMap<>();
 
   ReplayNetwork(Path directory, ReplayOptions options, Resources resources) throws IOException {
     realIndex = options.rank;
-    closedPort = HostAndPort.fromString(reserveAddress(resources)).getPort();
+    closedAddress = reserveAddress(resources);
+    int emulatedPort = HostAndPort.fromString(closedAddress).getPort();
     webhookUrl = URI.create("http://" + reserveAddress(resources) + "/");
     apiAddress = reserveAddress(resources);
     String peerAddress = reserveAddress(resources);
@@ -87,7 +88,7 @@ final class ReplayNetwork {
                   memberId,
                   weight,
                   region,
-                  "127.1.%d.%d:%d".formatted(index / 250, 1 + index % 250, closedPort),
+                  "127.1.%d.%d:%d".formatted(index / 250, 1 + index % 250, emulatedPort),
                   blsKeys.getPublicKey(index),
                   blsKeys.provePossession(index),
                   ed25519Keys.getLast().getPublicKey(),
