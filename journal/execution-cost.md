@@ -57,6 +57,21 @@ A pair now names a `PageWord`, which holds those values for one word. The old an
 
 The second attempt lowered decoding itself by only 0.15 of 4.3 us. Our guess that mispredicted branches dominate it was wrong.
 
+## The table of recent words at twice the peak
+
+At 6,000 proposals a second, a follower's profile showed as much time for finding a record's pages as for counting its ballots. The direct-mapped table covered 16,384 numbers, which is 5 s of the peak.
+From 3,300 a second on, the ballots of one record span more than that, so its words evicted each other. No benchmark had run above the peak.
+
+| `ChainBenchmark` at 6,000 a second, us per proposal; builds side by side on each of six cores | Inputs | The thread in all |
+| --- | --- | --- |
+| Before | 12.4 to 12.6 | 29.0 to 29.9 |
+| Four times the slots | 10.1 to 10.4 | 26.9 to 27.1 |
+| One slot per word, and the loads summed in a second loop | 9.7 to 9.9 | 26.3 to 26.7 |
+| **That, in a table that grows with its misses** (three cores, beside 29.5 to 29.7) | 9.4 to 9.6 | 26.5 to 26.7 |
+
+A fixed table of 16 KB failed the test that bounds a small block's allocation. A replay at 3,000 a second gains 2 to 4%: 26.9 to 27.7 against 27.9 to 28.3 us.
+The table of `BallotTracker` covered 5.4 s of this rate, and was enlarged too. That was not measured.
+
 ## Cold pages
 
 A cold page was charged for its tally whether or not that was loaded. So 32 MiB held the tallies of decided pages, which only a late node touches, and evicted open pages with their terms. Indexing such a page, or any lookup by ID, then read its whole block again:

@@ -107,3 +107,23 @@ blocks that the index lacked a third. This code runs before the optimizing compi
 | The stored blocks are executed as final ones | Each copied about 60 tallies |
 
 Together they lowered the main thread from 3.89, 3.96 and 3.82 s to 3.13, 3.41 and 3.45 s, in alternating starts from copies of one directory. They were not timed apart.
+
+## A fence during the replay
+
+Among 599 emulated peers a killed node listens after 3.5 to 5 s and catches up 2 to 3 s later. A quorum has answered its query 1 s after that, because each turn of a replay lasts 150 ms and starts only three dials.
+We built both remedies: a lagging node signs its first fence at once, and a late turn starts up to 12 dials to the 128 heaviest peers. The figures are seconds from the API's start, in runs side by side.
+
+| | First ballot | Rejoined |
+| --- | --- | --- |
+| As it is | 4.3, 8.5, 4.7 | 6.0, 4.3, 6.4 |
+| Both changes | 4.9, 4.0, 3.6 | 5.8, 5.2, 5.0 |
+| As it is, after 15 s of downtime | 7.4 | 7.0 |
+| Both changes, after 15 s | 5.5 | 7.2 |
+
+**Neither was kept.** The gain is within the spread, and they change the recovery and the pace of a whole cluster's handshakes. After its fence the node has no idle time for over 8 s:
+the policy's backlog takes a fifth to a third of the core, the comb verifier's trial an eighth, and C1 another eighth.
+
+| Also tried, and not kept | Result |
+| --- | --- |
+| The start waits for C2 to compile the four hottest loops | 4.60, 4.44 and 4.68 s until the policy is loaded, against 4.62, 4.64 and 4.86. Each later deoptimization would block the replica behind a thread at nice 10. |
+| A fiftieth of the compile thresholds for the field arithmetic | The trial took 2.1 s of CPU time in place of 2.7, in one pair of runs on an idle core |

@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
  * work per ballot does not depend on how long a proposal is open. Not thread-safe.
  */
 public final class BallotTracker {
-  private static final int CACHE_SLOT_COUNT = 1_024;
+  /** Covers the last 20 s of twice the peak. */
+  private static final int CACHE_SLOT_COUNT = 4_096;
+
   private static final long NO_WORD_INDEX = -1;
 
   /** The tracked numbers of one {@link ChoiceWords word}. */

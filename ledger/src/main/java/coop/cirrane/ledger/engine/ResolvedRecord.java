@@ -39,6 +39,8 @@ final class ResolvedRecord {
   private int pageCount;
   private boolean hasNumberWithoutPage;
   private long firstDeadlineMs = Long.MAX_VALUE;
+  private long searchedLoad;
+  private long searchedColdLoad;
   private long load;
   private long coldLoad;
   private long unchargedLoad;
@@ -97,61 +99,78 @@ final class ResolvedRecord {
   }
 
   private void findPairs(PageEdits pages) {
-    PageEditor previous = null;
     for (int index = 0; index < choices.wordCount(); index++) {
       long wordIndex = choices.getWordIndex(index);
       long word = choices.getWord(index);
-      long marks = ChoiceWords.markBallots(word);
-      do {
-        PageWord target = pages.findRecentWord(wordIndex, marks);
-        if (target == null) {
-          target = findWord(pages, previous, ChoiceWords.getFirstNumber(wordIndex, marks));
-          if (target == null) {
-            return;
-          }
-          if (target.wordIndex != wordIndex) {
-            word = 0;
-            marks = 0;
-          }
-        }
-        addPair(target, word, target.page.equals(previous) ? 0 : 1);
-        if (load > RecordBudget.OPEN_LIMITS.load()
-            || coldLoad > RecordBudget.OPEN_LIMITS.coldLoad()) {
-          refusal = RecordRefusal.TOO_LARGE;
-          return;
-        }
-        previous = target.page;
-        marks &= target.laterMarks;
-      } while (marks != 0);
+      PageWord target = pages.findRecentWord(wordIndex, ChoiceWords.markBallots(word));
+      if (target != null) {
+        addPair(target, word);
+      } else if (!searchPairs(pages, wordIndex, word)) {
+        break;
+      }
+    }
+    sumLoads();
+    if (isTooLarge(load, coldLoad)) {
+      refusal = RecordRefusal.TOO_LARGE;
     }
   }
 
-  /** A number without a page leads to the next page, whose load then pays for the lookup. */
-  private @Nullable PageWord findWord(PageEdits pages, @Nullable PageEditor previous, long number) {
-    PageEditor page =
-        previous != null && number <= previous.layout().lastNumber()
-            ? previous
-            : pages.findPage(number);
-    hasNumberWithoutPage |= page == null || page.layout().firstNumber() > number;
-    return page == null ? null : pages.getWord(page, number);
+  private static boolean isTooLarge(long pageLoad, long coldPageLoad) {
+    return pageLoad > RecordBudget.OPEN_LIMITS.load()
+        || coldPageLoad > RecordBudget.OPEN_LIMITS.coldLoad();
   }
 
-  /** {@code newPageCount} is 0 or 1. No predictor could foresee a branch on it. */
-  private void addPair(PageWord target, long word, int newPageCount) {
+  /**
+   * Adds the pairs of one word. A number without a page leads to the next page, whose load then
+   * pays for the lookup. Returns false if no page follows, or the searched pages exceed a limit.
+   */
+  private boolean searchPairs(PageEdits pages, long wordIndex, long word) {
+    for (long marks = ChoiceWords.markBallots(word); marks != 0; ) {
+      long number = ChoiceWords.getFirstNumber(wordIndex, marks);
+      PageEditor previous = pairCount == 0 ? null : pairWords[pairCount - 1].page;
+      boolean isNewPage = previous == null || number > previous.layout().lastNumber();
+      PageEditor page = isNewPage ? pages.findPage(number) : previous;
+      hasNumberWithoutPage |= page == null || page.layout().firstNumber() > number;
+      if (page == null) {
+        return false;
+      }
+      PageWord target = pages.getWord(page, number);
+      addPair(target, target.wordIndex == wordIndex ? word : 0);
+      searchedLoad += isNewPage ? target.load : 0;
+      searchedColdLoad += isNewPage ? target.coldLoad : 0;
+      if (isTooLarge(searchedLoad, searchedColdLoad)) {
+        return false;
+      }
+      marks &= page.layout().markLaterNumbers(wordIndex);
+    }
+    return true;
+  }
+
+  private void addPair(PageWord target, long word) {
     if (pairCount == pairWords.length) {
       pairWords = Arrays.copyOf(pairWords, 2 * pairCount);
       pairChoices = Arrays.copyOf(pairChoices, 2 * pairCount);
     }
     pairWords[pairCount] = target;
     pairChoices[pairCount++] = word;
-    pageCount += newPageCount;
-    load += newPageCount * target.load;
-    coldLoad += newPageCount * target.coldLoad;
-    if (!target.page.isCharged()) {
-      unchargedLoad += newPageCount * target.load;
-      unchargedColdLoad += newPageCount * target.coldLoad;
+  }
+
+  private void sumLoads() {
+    long previousNumber = -1;
+    for (int pair = 0; pair < pairCount; pair++) {
+      PageWord target = pairWords[pair];
+      // All bits are set at the first pair of a page. No predictor could foresee a branch on it.
+      long mask = (previousNumber - target.pageNumber) >> (Long.SIZE - 1);
+      previousNumber = target.pageNumber;
+      pageCount -= (int) mask;
+      load += mask & target.load;
+      coldLoad += mask & target.coldLoad;
+      if (!target.page.isCharged()) {
+        unchargedLoad += mask & target.load;
+        unchargedColdLoad += mask & target.coldLoad;
+      }
+      firstDeadlineMs = Math.min(firstDeadlineMs, target.firstDeadlineMs);
     }
-    firstDeadlineMs = Math.min(firstDeadlineMs, target.firstDeadlineMs);
   }
 
   /** Returns what the record takes from a block that has no other input. */

@@ -37,8 +37,8 @@ public final class PageEdits {
 
   private static final int MAX_REMOVALS_PER_BLOCK = 256;
 
-  /** With 16 numbers per slot, these cover the last 5 s of the peak. */
-  private static final int RECENT_SLOT_COUNT = 1_024;
+  /** With one word per slot, these cover the last 20 s of twice the peak. */
+  private static final int MAX_RECENT_SLOT_COUNT = 4_096;
 
   private final PageTable parent;
   private final long height;
@@ -50,9 +50,10 @@ public final class PageEdits {
 
   private long[] lastNumbers = new long[16];
 
-  /** Direct-mapped by a number that was found in the word. Empty until a word is found. */
-  private @Nullable PageWord[] recentWords = new PageWord[0];
+  /** Direct-mapped by word index. Its length is a power of 8 that grows with the misses. */
+  private @Nullable PageWord[] recentWords = new PageWord[1];
 
+  private int missCount;
   private boolean hasColdPage;
   private final NavigableMap<Long, Page> nextPages = new TreeMap<>();
   private final Set<Long> removedPages = new HashSet<>();
@@ -69,28 +70,25 @@ public final class PageEdits {
     usage = new OpenUsage.Editor(parent.usage());
   }
 
-  /** Returns the word that holds the lowest of {@code marks} if that needs no search, or null. */
+  /** Returns a page's word that holds all of {@code marks} if that needs no search, or null. */
   public @Nullable PageWord findRecentWord(long wordIndex, long marks) {
-    int slot = getRecentSlot(ChoiceWords.getFirstNumber(wordIndex, marks));
-    PageWord word = slot < recentWords.length ? recentWords[slot] : null;
-    return word != null && word.wordIndex == wordIndex && (word.marks & marks & -marks) != 0
-        ? word
-        : null;
+    PageWord word = recentWords[getRecentSlot(wordIndex)];
+    return word != null && word.wordIndex == wordIndex && (marks & ~word.marks) == 0 ? word : null;
   }
 
   /** Returns the word of {@code page} with {@code number}, or its first for an earlier number. */
   public PageWord getWord(PageEditor page, long number) {
     long pageNumber = Math.max(number, page.layout().firstNumber());
     PageWord word = page.getWord(ChoiceWords.getWordIndex(pageNumber));
-    if (recentWords.length == 0) {
-      recentWords = new PageWord[RECENT_SLOT_COUNT];
+    if (recentWords.length < MAX_RECENT_SLOT_COUNT && ++missCount > recentWords.length) {
+      recentWords = new PageWord[8 * recentWords.length];
     }
-    recentWords[getRecentSlot(pageNumber)] = word;
+    recentWords[getRecentSlot(word.wordIndex)] = word;
     return word;
   }
 
-  private static int getRecentSlot(long number) {
-    return (int) (number >>> 4) & (RECENT_SLOT_COUNT - 1);
+  private int getRecentSlot(long wordIndex) {
+    return (int) wordIndex & (recentWords.length - 1);
   }
 
   /** Returns the parent's page that holds {@code number}, or else the next one, or null. */

@@ -16,10 +16,11 @@ public final class PageWord {
   public final PageEditor page;
   public final long wordIndex;
 
-  /** The marks of the page's numbers, and those of the later numbers. */
-  public final long marks;
+  /** The marks of the page's numbers. */
+  final long marks;
 
-  public final long laterMarks;
+  /** The first number of the whole page. */
+  public final long pageNumber;
 
   /** The {@link PageLayout#getLoad load} of the whole page, and that again unless it is hot. */
   public final long load;
@@ -48,7 +49,7 @@ public final class PageWord {
     PageLayout layout = page.layout();
     wordIndex = layout.firstWordIndex() + word;
     marks = layout.getMarks(word);
-    laterMarks = layout.markLaterNumbers(wordIndex);
+    pageNumber = layout.firstNumber();
     load = page.getLoad();
     coldLoad = page.isHot() ? 0 : load;
     firstDeadlineMs = layout.firstDeadlineMs();
