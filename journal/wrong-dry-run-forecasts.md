@@ -8,7 +8,9 @@ The cost is one block's entries, only at such a height. `PastReadsTest.restoresT
 
 **The limit of 400 scheduled versions.** 480 rows of one key were all `valid`, and the real run superseded the 401st. Only the ledger's editor knew the limit. The command now counts too.
 A page of schedules has at most 100 versions, so it reads the key's proved history if the rows could reach the limit. `ScheduleCommandsTest.aDryRunAppliesTheLimitOfScheduledVersions` shows both.
-The HTTP route still ignores the limit: counting at an earlier height would read up to 400 entries for each of 2,048 keys, for an anonymous request.
+The HTTP route at first still ignored the limit, since counting at an earlier height would read up to 400 entries for each of 2,048 keys, for an anonymous request.
+It now asks the latest map of values, with the ledger's own code, and only for a key that has 400 versions and a scheduled one. If such a key has changed since the height, the answer is 503.
+`theDryRunRouteAppliesTheLimitOfScheduledVersions` replaces the test that showed the missing reason.
 
 ## A suspicion that was refuted
 

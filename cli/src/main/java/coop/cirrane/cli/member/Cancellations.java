@@ -65,10 +65,7 @@ final class Cancellations {
                 getSchedule(Schedules.toKey(change)).countVersionsBetween(nowMs, timeMs)
                     >= ValueMap.MAX_SCHEDULED_VERSIONS)
         .findFirst()
-        .map(
-            change ->
-                "the %s key %s already has %d scheduled versions"
-                    .formatted(change.type(), change.key(), ValueMap.MAX_SCHEDULED_VERSIONS));
+        .map(change -> ValueMap.describeFullSchedule(change.type(), change.key()));
   }
 
   private ValueSchedule<Value> getSchedule(KeySchedule.Key key) {

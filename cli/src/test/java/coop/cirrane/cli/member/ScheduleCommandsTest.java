@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.util.concurrent.Uninterruptibles;
 import coop.cirrane.cli.CommandResult;
 import coop.cirrane.client.MemberSigner;
+import coop.cirrane.core.api.DryRunResult;
 import coop.cirrane.core.json.Json;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -113,29 +114,34 @@ class ScheduleCommandsTest {
     proposeRows(rows.subList(102, 401), "--dry-run").assertExitCode(1);
   }
 
-  /** The ledger would supersede the proposal. Only the command counts scheduled versions. */
   @Test
-  void knownIssueTheDryRunRouteIgnoresAFullSchedule() throws IOException {
+  void theDryRunRouteAppliesTheLimitOfScheduledVersions() throws IOException {
     List<String> rows =
         IntStream.range(0, 401)
             .mapToObj(index -> "route,1," + Instant.parse(APRIL).plusSeconds(900L * index) + ",")
             .toList();
-    proposeRows(rows.subList(0, 400)).assertExitCode(0);
+    proposeRows(rows.subList(0, 399)).assertExitCode(0);
+    assertNull(previewSchedule(JULY).supersededReason());
+    proposeRows(rows.subList(399, 400)).assertExitCode(0);
+    assertEquals(
+        "the tariff_parameter key route already has 400 scheduled versions",
+        previewSchedule(JULY).supersededReason());
+    assertNull(previewSchedule(APRIL).supersededReason());
     proposeRows(rows.subList(400, 401), "--dry-run").assertExitCode(1);
+  }
 
+  private static DryRunResult previewSchedule(String effectiveTime) {
     SignedProposal signed =
         new MemberSigner(cluster.getGenesis(), "member-0", cluster.getMemberKey(0).toPrivateKey())
             .signProposal(
                 List.of(new KeyChange("tariff_parameter", "route", "1")),
                 "",
-                Instant.parse(JULY),
+                Instant.parse(effectiveTime),
                 Duration.ofHours(1));
-    assertNull(
-        cluster
-            .createClient(cluster.getUrl(0))
-            .previewProposal(signed.proposal(), ApiCluster.TIMEOUT)
-            .join()
-            .supersededReason());
+    return cluster
+        .createClient(cluster.getUrl(0))
+        .previewProposal(signed.proposal(), ApiCluster.TIMEOUT)
+        .join();
   }
 
   @Test

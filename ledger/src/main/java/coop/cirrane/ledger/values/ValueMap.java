@@ -90,4 +90,15 @@ public final class ValueMap {
     parent = null;
     changes = new RowChanges();
   }
+
+  /** Returns a forecast's reason. An entry's reason names no key. */
+  public static String describeFullSchedule(String type, String key) {
+    return "the "
+        + type
+        + " key "
+        + key
+        + " already has "
+        + MAX_SCHEDULED_VERSIONS
+        + " scheduled versions";
+  }
 }

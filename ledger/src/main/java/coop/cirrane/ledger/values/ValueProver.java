@@ -102,6 +102,34 @@ public final class ValueProver {
     return new ValueWitness(witness.path(), witness.leaves(), entries);
   }
 
+  /** Returns the highest version of {@code key}, or 0 if the map lacks it. */
+  public long readVersion(ValueKey key) {
+    return findLeaf(key.toBytes()).map(LeafSummary::version).orElse(0L);
+  }
+
+  /** Returns whether a block of {@code timestampMs} refuses a version of {@code startMs}. */
+  public boolean isScheduleFull(ValueKey key, long startMs, long timestampMs) {
+    byte[] mapKey = key.toBytes();
+    return new KeyEdit(mapKey, findLeaf(mapKey).orElse(null), rows)
+        .isScheduleFull(startMs, timestampMs);
+  }
+
+  private Optional<LeafSummary> findLeaf(byte[] mapKey) {
+    List<LeafSummary> leaves = new ArrayList<>(1);
+    var _ =
+        RangeScan.scanLeaves(
+            tree.root(),
+            rows,
+            mapKey,
+            (foundKey, leaf) -> {
+              if (Arrays.equals(foundKey, mapKey)) {
+                leaves.add(leaf);
+              }
+              return false;
+            });
+    return leaves.stream().findAny();
+  }
+
   /** Returns the next part of the map for a {@link MapImport}. */
   public MapChunk exportChunk(ChunkRequest request) {
     return ChunkExport.exportChunk(tree.root(), rows, request);

@@ -13,6 +13,7 @@ import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.MemberSignature;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
+import coop.cirrane.core.values.ValueKey;
 import coop.cirrane.crypto.Ed25519Signature;
 import coop.cirrane.crypto.SignatureScheme;
 import coop.cirrane.ledger.LedgerState;
@@ -20,10 +21,13 @@ import coop.cirrane.ledger.Rejection;
 import coop.cirrane.ledger.archive.EntryDetails;
 import coop.cirrane.ledger.archive.EntryFilter;
 import coop.cirrane.ledger.archive.EntryPage;
+import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.LedgerArchive;
 import coop.cirrane.ledger.governance.GovernedValues;
 import coop.cirrane.ledger.governance.PendingChanges;
 import coop.cirrane.ledger.table.KeyValue;
+import coop.cirrane.ledger.values.ValueMap;
+import coop.cirrane.ledger.values.ValueView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -67,6 +71,7 @@ record DryRunRoute(LedgerArchive archive, LedgerGateway gateway, SignatureScheme
                 forecastEffect(
                     unsigned.proposal(),
                     point,
+                    nowMs,
                     pendingChanges.orElseGet(() -> restorePendingChanges(point)))));
   }
 
@@ -123,11 +128,12 @@ record DryRunRoute(LedgerArchive archive, LedgerGateway gateway, SignatureScheme
   }
 
   private DryRunResult forecastEffect(
-      Proposal proposal, ReadPoint point, PendingChanges pendingChanges) {
+      Proposal proposal, ReadPoint point, long nowMs, PendingChanges pendingChanges) {
     List<KeyChange> changes = proposal.changes();
     List<DryRunResult.Key> keys = new ArrayList<>();
     Snapshot snapshot = pendingChanges.getSnapshot();
     long valueLength = 0;
+    List<DryRunResult.Key> longSchedules = new ArrayList<>();
     for (KeyChange change : changes) {
       Optional<KeyValue> current =
           GovernedValues.findCurrent(
@@ -140,6 +146,11 @@ record DryRunRoute(LedgerArchive archive, LedgerGateway gateway, SignatureScheme
           new DryRunResult.Key(
               change.type(), change.key(), current.map(KeyValue::version).orElse(0L), value));
       valueLength += value == null ? 0 : value.length();
+      // A key whose highest version has started has no scheduled one.
+      if (keys.getLast().currentVersion() >= ValueMap.MAX_SCHEDULED_VERSIONS
+          && current.orElseThrow().effectiveMs().orElse(0) > nowMs) {
+        longSchedules.add(keys.getLast());
+      }
     }
     Epoch epoch = archive.findEpoch(point.epoch()).orElseThrow();
     return new DryRunResult(
@@ -148,12 +159,37 @@ record DryRunRoute(LedgerArchive archive, LedgerGateway gateway, SignatureScheme
         epoch.snapshot().totalWeight(),
         keys.getFirst().currentVersion(),
         keys.getFirst().currentValue(),
-        pendingChanges
-            .applyChanges(changes, index -> keys.get(index).currentVersion())
+        checkSchedules(longSchedules, proposal.effectiveMs().orElse(nowMs), nowMs)
+            .or(
+                () ->
+                    pendingChanges.applyChanges(changes, index -> keys.get(index).currentVersion()))
             .orElse(null),
         keys.size() > 1 ? keys : null,
         point.height(),
         null);
+  }
+
+  /** Only the latest map holds schedules, so a key that has changed since the point is unknown. */
+  private Optional<String> checkSchedules(List<DryRunResult.Key> keys, long startMs, long nowMs) {
+    if (keys.isEmpty() || startMs <= nowMs) {
+      return Optional.empty();
+    }
+    try (ValueView view = archive.openValues()) {
+      for (DryRunResult.Key key : keys) {
+        var valueKey = new ValueKey(key.type(), key.key());
+        long version = view.prover().readVersion(valueKey);
+        // A key of earlier rules that the map lacks enters it with one version.
+        if (version != 0 && version != key.currentVersion()) {
+          throw new HistoryUnavailableException(
+              "this node does not hold the schedule of the %s key %s at version %d; ask at a later height"
+                  .formatted(key.type(), key.key(), key.currentVersion()));
+        }
+        if (view.prover().isScheduleFull(valueKey, startMs, nowMs)) {
+          return Optional.of(ValueMap.describeFullSchedule(key.type(), key.key()));
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   private Optional<KeyValue> findValue(KeyChange change, ReadPoint point) {
