@@ -15,5 +15,9 @@ Refusing a forecast would break `value --at` for scheduled prices. A receipt rou
 
 A model-run test of the fix found that the new route's 404 at a node of an earlier release became exit code 1. The client then builds the receipt from the genesis as before, or else exits with 3.
 
-**What remains.** A receipt of rules versions 1 to 3, or a page, whose transitions start after the genesis is still invalid rather than unjudged, as published vectors say.
-verify.js gives no verdict above 8 million JSON values, and `--output` does not check that.
+A receipt of rules versions 1 to 3, a page or a head whose transitions start after the genesis was invalid too, although a node sends that to a client that knows the epoch.
+Both commands now prepend another file's transitions, and else give no verdict, as under rules version 4. Transitions that are not consecutive stay invalid.
+The price is that a forged `head.epoch` on a receipt without transitions gets no verdict instead of `valid: false`; without that epoch's snapshot nothing distinguishes the two.
+`VerifyCommandTest.anOldReceiptThatStartsAfterTheGenesisNeedsTheEarlierTransitions`, `aPageThatStartsAfterTheGenesisNeedsTheEarlierTransitions` and two cases of `test-vectors/commands.json` show it.
+
+**What remains.** verify.js gives no verdict above 8 million JSON values, and `--output` does not check that.

@@ -50,8 +50,41 @@ export function findTransitionsTo(genesis, epochNumber, transitionLists) {
 export function completeChain(genesis, { head, transitions }, transitionLists) {
   return {
     head,
-    transitions: transitions.length > 0 ? transitions : findTransitionsTo(genesis, head.epoch, transitionLists),
+    transitions:
+      transitions.length > 0
+        ? completeSuffix(genesis, { head, transitions }, head.epoch, transitionLists)
+        : findTransitionsTo(genesis, head.epoch, transitionLists),
   };
+}
+
+/**
+ * Prepends another file's transitions to those that a node has sent from a later epoch. Such a proof can be genuine,
+ * so it gets no verdict without them.
+ *
+ * @param {Genesis} genesis
+ * @param {EpochChain} chain
+ * @param {number} provedNumber the earliest epoch whose snapshot the proof needs
+ * @param {(EpochChain["transitions"] | undefined)[]} transitionLists
+ */
+export function completeSuffix(genesis, { head, transitions }, provedNumber, transitionLists) {
+  const trustedNumber = getTrustedEpochNumber(genesis);
+  const maxFirstNumber = provedNumber < trustedNumber ? 0 : trustedNumber;
+  const firstNumber = head.epoch - transitions.length;
+  if (
+    firstNumber <= maxFirstNumber ||
+    firstNumber === trustedNumber ||
+    transitions.some(({ closing_head }, index) => closing_head.epoch !== firstNumber + index)
+  ) {
+    return transitions;
+  }
+  const usableLists = transitionLists.filter((list) => (list?.[0]?.closing_head.epoch ?? Infinity) <= maxFirstNumber);
+  const prefix = findTransitionsTo(genesis, firstNumber, usableLists);
+  if (prefix.length === 0) {
+    throw new MissingProofError(
+      `no verdict: the proof starts in epoch ${firstNumber}; pass the transitions to it, or a trusted head of that epoch`,
+    );
+  }
+  return [...prefix, ...transitions];
 }
 
 /**

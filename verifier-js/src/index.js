@@ -15,7 +15,15 @@ import {
   SNAPSHOT,
   TRANSITIONS,
 } from "./formats.js";
-import { checkRequiredHead, completeChain, describeHead, parseChain, verifyConsistency, verifyHead } from "./head.js";
+import {
+  checkRequiredHead,
+  completeChain,
+  completeSuffix,
+  describeHead,
+  parseChain,
+  verifyConsistency,
+  verifyHead,
+} from "./head.js";
 import { parseStrictJson } from "./json.js";
 import { completeBase } from "./proof-base.js";
 import { verifyMemberSignatures } from "./proposal.js";
@@ -104,7 +112,7 @@ export function parseConsistencyProof(bytes) {
  * @param {Uint8Array} bytes the content of the proof file
  * @param {EpochChain} [requiredHead] its ledger must hold what the file proves
  * @param {ConsistencyProof} [link] links the file's head to a later `requiredHead`
- * @param {EpochChain["transitions"]} [transitions] for a head, or a proof of rules version 4, that lacks its own
+ * @param {EpochChain["transitions"]} [transitions] for a head, a receipt or a page that lacks its own
  * @throws {VerificationError} if the proof is invalid; any other error is no verdict
  */
 export function verifyProof(genesis, bytes, requiredHead, link, transitions) {
@@ -186,7 +194,8 @@ function verifyAgainstOwnHead(genesis, document, transitionLists) {
     return { chain: proof, result: { kind: /** @type {const} */ ("entries"), ...verifyConflict(genesis, proof) } };
   }
   if ("proposal" in document || "entry" in document) {
-    const receipt = RECEIPT.parse(document, "receipt");
+    const parsed = RECEIPT.parse(document, "receipt");
+    const receipt = { ...parsed, transitions: completeSuffix(genesis, parsed, parsed.entry.epoch, transitionLists) };
     return { chain: receipt, result: verifyReceipt(genesis, receipt) };
   }
   if ("old_head" in document) {
@@ -196,12 +205,13 @@ function verifyAgainstOwnHead(genesis, document, transitionLists) {
   }
   if ("entries" in document) {
     const page = parsePage(document);
-    const result = verifyEntries(verifyHead(genesis, page.proof), page);
+    const chain = completeChain(genesis, page.proof, transitionLists);
+    const result = verifyEntries(verifyHead(genesis, chain), page);
     verifyMemberSignatures(
       genesis,
       page.entries.flatMap(({ proposal }) => proposal ?? []),
     );
-    return { chain: page.proof, result: { kind: /** @type {const} */ ("entries"), ...result } };
+    return { chain, result: { kind: /** @type {const} */ ("entries"), ...result } };
   }
   // A response of /v1/head repeats these fields of its head.
   const { ledger_size, ledger_root, epoch, ...fields } = document;

@@ -28,6 +28,7 @@ for (const directory of ["", "version-1/", "upgrade/"]) {
     test(`${directory}${file}: ${description}`, () => {
       const bytes = readVector(directory + file);
       if (valid) assert.equal(verifyProof(caseGenesis, bytes).kind, kind);
+      else if (file.includes("missing-transition")) assert.throws(() => verifyProof(caseGenesis, bytes), /no verdict/);
       else assert.throws(() => verifyProof(caseGenesis, bytes), isRefusal);
     });
   }
@@ -75,7 +76,9 @@ for (const file of [
   test(`refuses ${file} with any one field altered`, () => {
     const document = readJsonVector(file);
     for (const path of alterEachScalar(document, "")) {
-      assert.throws(() => verifyProof(genesis, encodeJson(document)), isRefusal, path);
+      // A node sends such a head without transitions to a client that knows its epoch.
+      const isUnknownEpoch = path === ".head.epoch" && document.transitions.length === 0;
+      assert.throws(() => verifyProof(genesis, encodeJson(document)), isUnknownEpoch ? /no verdict/ : isRefusal, path);
     }
   });
 }
@@ -169,4 +172,11 @@ test("refuses a file above 256 MiB", () => {
 test("refuses a file with over 8 million values before its transitions are read", () => {
   const receipt = Buffer.from(`{"transitions":[{"changes":[${"{},".repeat(4_000_000)}{}]}]}`);
   assert.throws(() => verifyProof(genesis, receipt), /exceeds 8000000 values/);
+});
+
+test("gives no verdict on a page that starts after the genesis", () => {
+  const pageGenesis = parseGenesis(readVector("version-4/genesis.json"));
+  const page = readJsonVector("version-4/page.json");
+  page.proof.transitions.shift();
+  assert.throws(() => verifyProof(pageGenesis, encodeJson(page)), /no verdict: the proof starts in epoch 1/);
 });

@@ -4,11 +4,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static coop.cirrane.core.api.TransitionPages.getClosedEpoch;
 
 import coop.cirrane.core.block.EpochTransition;
+import coop.cirrane.core.block.Head;
 import coop.cirrane.core.receipt.EpochChain;
 import coop.cirrane.core.receipt.ProofBase;
 import coop.cirrane.core.receipt.ReceiptVerifier;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The unverified transitions of the files of one command, for the proofs that lack their own. */
@@ -30,7 +32,33 @@ final class SharedTransitions {
             chain.head(),
             findTransitionsTo(
                 chain.head().header().epoch(), verifier.getTrustedEpochNumber(), lists))
-        : chain;
+        : new EpochChain(
+            chain.head(),
+            completeSuffix(
+                chain.transitions(), chain.head(), verifier, chain.head().header().epoch()));
+  }
+
+  /**
+   * Prepends another file's transitions to those that a node has sent from a later epoch. Such a
+   * proof can be genuine, so it gets no verdict without them.
+   */
+  List<EpochTransition> completeSuffix(
+      List<EpochTransition> suffix, Head head, ReceiptVerifier verifier, long provedEpoch) {
+    long trustedEpoch = verifier.getTrustedEpochNumber();
+    long maxFirstEpoch = provedEpoch < trustedEpoch ? 0 : trustedEpoch;
+    long firstEpoch = head.header().epoch() - suffix.size();
+    if (firstEpoch <= maxFirstEpoch
+        || firstEpoch == trustedEpoch
+        || IntStream.range(0, suffix.size())
+            .anyMatch(index -> getClosedEpoch(suffix.get(index)) != firstEpoch + index)) {
+      return suffix;
+    }
+    List<EpochTransition> prefix = findTransitionsTo(firstEpoch, maxFirstEpoch, lists);
+    checkArgument(
+        !prefix.isEmpty(),
+        "no verdict: the proof starts in epoch %s; pass the transitions to it, or a trusted head of that epoch",
+        firstEpoch);
+    return Stream.concat(prefix.stream(), suffix.stream()).toList();
   }
 
   /**

@@ -235,7 +235,11 @@ public final class VerifyCommand implements Callable<Integer> {
         throw new VerificationException("an entry, proof.head or proof.transitions is missing");
       }
       ReceiptVerifier verifier = createVerifier(genesis, proof.transitions());
-      verifyChain(verifier, new EpochChain(proof.head(), proof.transitions()), result);
+      verifyChain(
+          verifier,
+          sharedTransitions.completeChain(
+              new EpochChain(proof.head(), proof.transitions()), verifier),
+          result);
       list.checkEntries(NativeSignatureScheme.INSTANCE, genesis.ledgerId(), proof.head().header());
       result.setAll(
           OffenseFormat.describeEntries(Lists.transform(list.entries(), ProvenEntry::entry)));
@@ -248,8 +252,12 @@ public final class VerifyCommand implements Callable<Integer> {
       return verifier;
     }
     ReceiptFile receiptFile = parseProof(document, ReceiptFile::parse);
-    Receipt receipt = receiptFile.receipt();
-    ReceiptVerifier verifier = createVerifier(genesis, receipt.transitions());
+    Receipt sent = receiptFile.receipt();
+    ReceiptVerifier verifier = createVerifier(genesis, sent.transitions());
+    Receipt receipt =
+        sent.withTransitions(
+            sharedTransitions.completeSuffix(
+                sent.transitions(), sent.head(), verifier, sent.entry().epoch()));
     Receipt shortened =
         receipt.withTransitions(
             selectTransitions(verifier, receipt.transitions(), receipt.entry().epoch()));

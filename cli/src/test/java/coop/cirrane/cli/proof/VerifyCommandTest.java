@@ -109,15 +109,17 @@ class VerifyCommandTest {
     verifyFile(file, "--trusted-head", headFile, "--snapshot", snapshotFile).assertExitCode(1);
   }
 
-  /** Such a file is genuine, as a node sends it for a known epoch, and should get no verdict. */
+  /** Such a file is genuine, as a node sends it for a known epoch. */
   @Test
-  void knownIssueAnOldReceiptThatStartsAfterTheGenesisIsCalledInvalid(@TempDir Path directory)
+  void anOldReceiptThatStartsAfterTheGenesisNeedsTheEarlierTransitions(@TempDir Path directory)
       throws IOException {
     JsonNode receipt = Json.readFile(VECTORS.resolve("valid/receipt-epoch-2.json"), JsonNode.class);
     ((ArrayNode) receipt.get("transitions")).remove(0);
     Path file = directory.resolve("receipt.json");
     Json.writeFile(file, receipt);
-    verifyFile(file).assertExitCode(1);
+    verifyFile(file).assertBadInput("no verdict: the proof starts in epoch 1");
+    verifyFile(file, "--transitions", VECTORS.resolve("valid/receipt-epoch-2.json"))
+        .assertExitCode(0);
   }
 
   @ParameterizedTest
@@ -182,5 +184,18 @@ class VerifyCommandTest {
     Path file = Files.write(directory.resolve("receipt.json"), Json.toBytes(receipt));
 
     verifyFile(file).assertExitCode(1);
+  }
+
+  @Test
+  void aPageThatStartsAfterTheGenesisNeedsTheEarlierTransitions(@TempDir Path directory)
+      throws IOException {
+    Path wholeFile = VECTORS.resolve("version-4/page.json");
+    JsonNode page = Json.readFile(wholeFile, JsonNode.class);
+    ((ArrayNode) page.at("/proof/transitions")).remove(0);
+    Path file = directory.resolve("page.json");
+    Json.writeFile(file, page);
+    String genesis = "--genesis=" + wholeFile.resolveSibling("genesis.json");
+    CommandResult.runCommand("verify", file, genesis).assertBadInput("no verdict");
+    CommandResult.runCommand("verify", file, genesis, "--transitions", wholeFile).assertExitCode(0);
   }
 }

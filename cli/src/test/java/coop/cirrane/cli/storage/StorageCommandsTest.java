@@ -194,9 +194,11 @@ class StorageCommandsTest {
   void verifyGivesTheResultOfEachVector() throws IOException {
     for (JsonNode vector : Json.readFile(VECTORS.resolve("cases.json"), JsonNode.class)) {
       String file = vector.get("file").asText();
-      boolean isMalformed = file.contains("duplicate-field") || file.contains("trailing-value");
+      boolean hasNoVerdict =
+          Stream.of("duplicate-field", "trailing-value", "missing-transition")
+              .anyMatch(file::contains);
       runCommand(
-          vector.get("valid").asBoolean() ? 0 : isMalformed ? 2 : 1,
+          vector.get("valid").asBoolean() ? 0 : hasNoVerdict ? 2 : 1,
           "verify",
           VECTORS.resolve(file));
     }
@@ -239,7 +241,7 @@ class StorageCommandsTest {
     shortReceipt.putArray("transitions");
     Path shortFile = directory.resolve("short.json");
     Json.writeFile(shortFile, shortReceipt);
-    runCommand(1, "verify", shortFile);
+    runCommand(2, "verify", shortFile);
     runCommand(0, "verify", shortFile, "--trusted-head", headFile, "--snapshot", snapshotFile);
   }
 
