@@ -21,3 +21,19 @@ The same tests found that a mirror waited 11 s instead of 4 s for a stalled sour
 A source that answers again after a failed probe now loses that fault, but only once a minute. Otherwise a faulty one could keep a slow honest one from ever finishing a segment.
 
 **Test.** `MirrorSourcesTest.aSourceThatReturnsFromAnOutageLosesItsBlockFaultOnce`.
+
+## A mirror that was cut off answered reads of the present
+
+**Found by** the same tests. It was unready, but a program that did not ask `/v1/ready` got the end of a list, a current value or a 404 as of its last head.
+
+| Option | Verdict |
+| --- | --- |
+| Always refuse | The mirror of an ended ledger could no longer be read or copied |
+| Serve only answers that carry a head | A list carries one, and a plain reader does not check its time |
+| **Refuse unless the head is within the request's maximum age** | Chosen. The Java client sends its `--max-age` in a header. A following mirror and the explorer, which prints the age, accept any. |
+
+The check is in the mirror's barrier, so final data is still served. The barrier first awaits a running confirmation, since a source's first head precedes that.
+
+**Cost.** Plain reads of the present fail whenever the mirror is unready, also for the second after its only source has failed one probe.
+
+**Test.** `StaleSourcesTest.aCutOffMirrorAnswersAReadOfThePresentOnlyWithinTheRequestsMaximumAge` replaces the test that showed the old list.

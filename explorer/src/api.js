@@ -64,6 +64,8 @@ export async function fetchBlob(path, parameters = {}, options = {}) {
   const timer = setTimeout(() => controller.abort(), ANSWER_TIMEOUT_MS + (parameters.max_age_ms ? BLOCK_WAIT_MS : 0));
   const response = await fetch(url, {
     ...options,
+    // Each page prints the age of its head, so a mirror that is cut off may answer.
+    headers: { ...options.headers, "cirrane-max-age-ms": String(Number.MAX_SAFE_INTEGER) },
     signal: AbortSignal.any([controller.signal, AbortSignal.timeout(BODY_TIMEOUT_MS)]),
   })
     .catch((cause) => {

@@ -3,6 +3,7 @@ package coop.cirrane.client;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Suppliers;
 import com.google.common.net.HostAndPort;
+import coop.cirrane.core.Limits;
 import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.TransitionPages;
 import coop.cirrane.core.block.Head;
@@ -161,6 +162,7 @@ public final class ClientContext implements AutoCloseable {
   HttpHeaders createHeaders() {
     return new DefaultHttpHeaders()
         .set(ApiLimits.LEDGER_ID_HEADER, verifier.genesis().ledgerId().toHex())
+        .set(ApiLimits.MAX_AGE_HEADER, freshness.getMaxAgeMs().orElse(Limits.MAX_JSON_INTEGER))
         .set(TransitionPages.REQUEST_HEADER, "true");
   }
 

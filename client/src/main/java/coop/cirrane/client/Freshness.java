@@ -104,7 +104,7 @@ public record Freshness(Optional<Duration> maxAge, boolean allowsStale) {
         .add("allow_stale", allowsStale ? true : null);
   }
 
-  private Optional<Long> getMaxAgeMs() {
+  Optional<Long> getMaxAgeMs() {
     return maxAge.map(age -> Math.min(TimeUnit.MILLISECONDS.convert(age), Limits.MAX_JSON_INTEGER));
   }
 }

@@ -1,6 +1,7 @@
 package coop.cirrane.cli.mirror;
 
 import coop.cirrane.core.api.ApiException;
+import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.ledger.LedgerState;
 import coop.cirrane.node.api.LedgerGateway;
@@ -13,8 +14,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
- * Lets the read routes answer as of a mirror's verified head. Its barrier sends no request: it
- * waits for the heads that the sources have shown already, so that readers put no load on them.
+ * Lets the read routes answer as of a mirror's verified head, if it is current or recent enough.
+ * Its barrier sends no request: it waits for the heads that the sources have shown already, so that
+ * readers put no load on them.
  */
 final class MirrorGateway extends LedgerGateway {
   private static final Duration BARRIER_TIMEOUT = Duration.ofMillis(2_500);
@@ -29,12 +31,13 @@ final class MirrorGateway extends LedgerGateway {
     this.ledger = ledger;
     this.sources = sources;
     this.stopped = stopped;
-    firstProbes =
-        CompletableFuture.allOf(
-                sources.getAll().stream()
-                    .map(Source::getFirstProbe)
-                    .toArray(CompletableFuture<?>[]::new))
-            .completeOnTimeout(null, BARRIER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    firstProbes = combineFutures(Source::getFirstProbe);
+  }
+
+  private CompletableFuture<Void> combineFutures(Function<Source, CompletableFuture<?>> getFuture) {
+    return CompletableFuture.allOf(
+            sources.getAll().stream().map(getFuture).toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, BARRIER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   @Override
@@ -72,6 +75,26 @@ final class MirrorGateway extends LedgerGateway {
     if (ledger.getHeadHeight() == 0 && !sources.isAnyAnswering()) {
       throw new ApiException(
           ErrorCode.UNAVAILABLE, "this mirror has no block, and no source answers");
+    }
+    if (sources.findConfirmationAge().isEmpty()) {
+      checkHeadAge();
+    }
+  }
+
+  private void checkHeadAge() {
+    long headTimeMs =
+        ledger.archive().findLatestHead().map(head -> head.header().timestampMs()).orElse(0L);
+    long ageMs = Math.max(1, Math.abs(System.currentTimeMillis() - headTimeMs));
+    if (ageMs <= getAcceptedAgeMs()) {
+      return;
+    }
+    // A source's first head precedes its confirmation.
+    var _ = combineFutures(Source::getCurrencyCheck).exceptionally(_ -> null).join();
+    if (sources.findConfirmationAge().isEmpty()) {
+      throw new ApiException(
+          ErrorCode.UNAVAILABLE,
+          "no node has recently confirmed that this mirror is current, and its head's age of %d ms exceeds the maximum age of the request; raise that with --max-age or the header %s"
+              .formatted(ageMs, ApiLimits.MAX_AGE_HEADER));
     }
   }
 

@@ -7,6 +7,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Throwables;
 import coop.cirrane.client.ChainFeed;
 import coop.cirrane.client.ClientContext;
+import coop.cirrane.client.Freshness;
 import coop.cirrane.core.api.HeadResponse;
 import coop.cirrane.core.api.MirrorStatus;
 import coop.cirrane.core.block.BlockHeader;
@@ -87,6 +88,7 @@ final class Source implements AutoCloseable {
   private @Nullable Long confirmationTimeNs;
 
   private @Nullable ClockSample clockSample;
+  private CompletableFuture<?> currencyCheck = CompletableFuture.completedFuture(true);
   private long currencyCheckHeight;
   private int probesUntilCurrencyCheck;
   private boolean isClosed;
@@ -109,6 +111,8 @@ final class Source implements AutoCloseable {
     this.genesis = genesis;
     verifier = createVerifier();
     context = new ClientContext(createVerifier(), 1, 1, caFile);
+    // A source that is cut off can still have blocks that this mirror lacks.
+    context.setFreshness(new Freshness(Optional.empty(), false));
     feed = new ChainFeed(context, url);
   }
 
@@ -174,11 +178,16 @@ final class Source implements AutoCloseable {
   /** An idle ledger looks like a source that is cut off. Only then does this cost it a barrier. */
   private void startCurrencyCheck() {
     long startNs = System.nanoTime();
-    var _ =
+    currencyCheck =
         feed.checkCurrent(
                 height == currencyCheckHeight, verifier.getLatestEpoch().number(), PROBE_TIMEOUT)
             .whenComplete((report, failure) -> finishCurrencyCheck(startNs, report, failure));
     currencyCheckHeight = height;
+  }
+
+  /** Returns the last check of whether this source is current, which can be running. */
+  synchronized CompletableFuture<?> getCurrencyCheck() {
+    return currencyCheck;
   }
 
   private synchronized void finishCurrencyCheck(

@@ -14,6 +14,7 @@ import coop.cirrane.cli.CommandResult;
 import coop.cirrane.cli.mirror.TestMirror;
 import coop.cirrane.client.CirraneClient;
 import coop.cirrane.core.api.ApiException;
+import coop.cirrane.core.api.ApiLimits;
 import coop.cirrane.core.api.AwaitingList;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.HeadResponse;
@@ -29,6 +30,9 @@ import coop.cirrane.node.api.ApiCluster;
 import coop.cirrane.node.runtime.Resources;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,7 +48,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
@@ -337,16 +340,27 @@ class StaleSourcesTest {
     assertEquals(503, cutOffMirror.get(target).statusCode());
   }
 
-  /** Expected: 503, since the mirror lacks later entries. */
   @Test
-  @Tag("known-issue")
-  void knownIssueACutOffMirrorAnswersAPlainRead() {
+  void aCutOffMirrorAnswersAReadOfThePresentOnlyWithinTheRequestsMaximumAge() throws Exception {
     TestSupport.waitUntil(
         "the mirror is not ready", () -> cutOffMirror.get("/v1/ready").statusCode() == 503);
     assertTrue(cluster.get(1, "/v1/entries").body().contains("weight_change"));
-    var response = cutOffMirror.get("/v1/entries");
-    assertEquals(200, response.statusCode());
-    assertFalse(response.body().contains("weight_change"));
+    String absentReceipt = "/v1/proposals/" + "0".repeat(64) + "/receipt";
+    for (String target : List.of("/v1/entries", "/v1/epochs/current", absentReceipt)) {
+      assertEquals(503, cutOffMirror.get(target).statusCode(), target);
+    }
+    assertEquals(200, cutOffMirror.get("/v1/proposals/" + early.id() + "/receipt").statusCode());
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      for (long maxAgeMs : List.of(1L, 3_600_000L)) {
+        HttpRequest request =
+            HttpRequest.newBuilder(cutOffMirror.getUrl().resolve("/v1/entries"))
+                .header(ApiLimits.MAX_AGE_HEADER, Long.toString(maxAgeMs))
+                .build();
+        assertEquals(
+            maxAgeMs == 1 ? 503 : 200,
+            http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode());
+      }
+    }
   }
 
   @Test

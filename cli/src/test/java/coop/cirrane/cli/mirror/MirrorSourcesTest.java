@@ -224,7 +224,7 @@ class MirrorSourcesTest {
     TestSupport.waitUntil(
         "the mirror is not ready", () -> mirror.get("/v1/ready").statusCode() == 503);
     assertEquals(200, mirror.get(target).statusCode());
-    assertEquals(1, mirror.getJson("/v1/entries").get("entries").size());
+    assertEquals(503, mirror.get("/v1/entries").statusCode());
   }
 
   @Test

@@ -37,6 +37,9 @@ public final class ApiLimits {
   /** An optional request header with the ledger ID that the client expects, in hex. */
   public static final String LEDGER_ID_HEADER = "cirrane-ledger-id";
 
+  /** The greatest age of the head as of which a mirror that is not current may answer. */
+  public static final String MAX_AGE_HEADER = "cirrane-max-age-ms";
+
   public static final String STREAM_PATH = "/v1/stream";
 
   /** The WebSocket subprotocol, which names the version of {@link StreamFrame}. */

@@ -171,7 +171,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
   private void serve(ChannelHandlerContext context, Router.Route route, ApiRequest request)
       throws InterruptedException {
     try {
-      switch (route.handler().handle(request)) {
+      switch (LedgerGateway.handleRequest(route.handler(), request)) {
         case ApiResponse.Content content ->
             awaitWrite(context, content.body().length, () -> sendContent(context, content));
         case ApiResponse.Buffers(List<ByteBuffer> parts) -> {
