@@ -27,4 +27,12 @@ counting only the required columns was the first attempt above, which refused pr
 
 **Test.** `ProposalFileTest.refusesAStrayQuoteThatHidesARowOfAnyWords` and `readsANoteOfSeveralLinesInTheFirstColumn`.
 
-**Limit.** A hidden row that omits trailing cells and also has an unknown type can still be missed, if the closing quote is in an earlier column than the opening one.
+## Spacing
+
+A hidden row that omitted trailing cells and had an unknown type was still missed. Refusing every cell of several lines would end that, and refuse real rationales.
+A line now also counts as a row if it fills the required columns, starts the first with a letter, and has its record's spacing: prose has a space after each comma, and a spreadsheet writes none.
+If the record itself has such spaces, prose with two commas is refused too.
+
+**Test.** `ProposalFileTest.refusesAStrayQuoteThatHidesAShortRowOfAnUnknownType` replaces the test that showed one row being signed.
+
+**Limit.** Such a row is missed if it has a space after each delimiter and the row of the opening quote has none. It then equals the prose `North, South, East`.

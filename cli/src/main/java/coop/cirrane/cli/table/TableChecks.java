@@ -19,6 +19,7 @@ record TableChecks(Path file, TableSchema schema, Header header, Predicate<Strin
       Pattern.compile("[0-9]+(\\.[0-9]+)?([eE][+-]?[0-9]+)?(\\h?(%|\\p{Sc}|[A-Z]{3})(/\\p{L}+)?)?");
 
   private static final Pattern NAME = Pattern.compile("[\\w.-]+");
+  private static final Pattern WORDS = Pattern.compile("\\p{L}[\\p{L}\\p{N}_. -]*+");
   private static final Pattern TYPE_NAME = Pattern.compile("\\p{Alnum}++_\\w++");
 
   void checkHeader() {
@@ -70,8 +71,12 @@ record TableChecks(Path file, TableSchema schema, Header header, Predicate<Strin
         .noneMatch(column -> getCell(row, header.indexOf(column)).isEmpty());
   }
 
-  /** A stray opening quote and any later quote at the end of a cell join the rows between them. */
-  void checkNoJoinedRows(long lineNumber, List<String> untrimmedCells) {
+  /**
+   * A stray opening quote and any later quote at the end of a cell join the rows between them.
+   *
+   * @param hasSpaces whether a space follows the record's first delimiter
+   */
+  void checkNoJoinedRows(long lineNumber, List<String> untrimmedCells, boolean hasSpaces) {
     untrimmedCells.forEach(cell -> checkNoLoneQuote(lineNumber, cell));
     List<String> lines =
         String.join(String.valueOf(header.delimiter()), untrimmedCells).lines().toList();
@@ -83,6 +88,7 @@ record TableChecks(Path file, TableSchema schema, Header header, Predicate<Strin
     Predicate<String> mayBeRow =
         line ->
             CharMatcher.is(header.delimiter()).countIn(line) + 1 >= rowCellCount
+                || hasRowSpacing(line, hasSpaces)
                 || resemblesShortRow(line, name);
     if (lines.size() > 1 && lines.stream().filter(mayBeRow).limit(2).count() == 2) {
       throw createError(
@@ -94,6 +100,23 @@ record TableChecks(Path file, TableSchema schema, Header header, Predicate<Strin
   /** Returns the cell of the first required column, which holds a type or an ID. */
   private String getName(Row<List<String>> row) {
     return getCell(row, header.indexOf(schema.requiredColumns().getFirst()));
+  }
+
+  /**
+   * A row of any words starts with a letter in its first required column, and has the spacing of
+   * its record. Prose has a space after each delimiter.
+   */
+  private boolean hasRowSpacing(String line, boolean hasSpaces) {
+    List<String> cells = Splitter.on(header.delimiter()).splitToList(line);
+    int lastRequiredIndex =
+        schema.requiredColumns().stream().mapToInt(header::indexOf).max().orElseThrow();
+    return cells.size() > lastRequiredIndex
+        && WORDS.matcher(getName(new Row<>(0, cells)).strip()).matches()
+        && (hasSpaces
+            || cells.stream()
+                .skip(1)
+                .limit(lastRequiredIndex)
+                .anyMatch(cell -> !cell.startsWith(" ")));
   }
 
   /**

@@ -149,7 +149,9 @@ public final class TableReader {
     try (CSVParser parser = createFormat(header.delimiter()).get().parse(new StringReader(text))) {
       for (CSVRecord row : parser) {
         lineNumber = parser.getCurrentLineNumber();
-        checks.checkNoJoinedRows(lineNumber, row.toList());
+        int delimiterIndex = text.indexOf(header.delimiter(), (int) row.getCharacterPosition());
+        checks.checkNoJoinedRows(
+            lineNumber, row.toList(), text.startsWith(" ", delimiterIndex + 1));
         List<String> cells = row.stream().map(CharMatcher.whitespace()::trimFrom).toList();
         if (lineNumber < header.lineNumber()) {
           checks.checkTitleRow(new Row<>(lineNumber, cells));

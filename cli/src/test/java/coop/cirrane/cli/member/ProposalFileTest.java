@@ -16,7 +16,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -432,14 +431,16 @@ class ProposalFileTest {
     signFile("a.csv", table).assertBadInput("resemble rows");
   }
 
-  /** Expected: a refusal. The hidden row has an unknown type, and omits its trailing cells. */
-  @Test
-  @Tag("known-issue")
-  void knownIssueAStrayQuoteHidesAShortRowOfAnUnknownType() throws IOException {
-    String table =
-        "type,key,value,rationale,deadline,notes\ndispatch_rule,a,on,,,\"old\ndispatch,b,off,pipe 5\"";
-    signFile("a.csv", table).assertExitCode(0);
-    assertEquals(1, Files.readAllLines(directory.resolve("signed.jsonl")).size());
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "dispatch_rule,a,on,,,\"old\ndispatch,b,off,pipe 5\"",
+        "dispatch_rule,a,on,,,\"old\nDispatch rule,b,off\"",
+        "dispatch_rule, a, on,,,\"old\ndispatch, b, off, pipe 5\""
+      })
+  void refusesAStrayQuoteThatHidesAShortRowOfAnUnknownType(String rows) throws IOException {
+    signFile("a.csv", "type,key,value,rationale,deadline,notes\n" + rows)
+        .assertBadInput("resemble rows");
   }
 
   /** The author can mean the price 2,15 without a version. */
