@@ -23,6 +23,10 @@ Sending governance rows one at a time was not built: each would wait for the man
 the file's, its reverse, and by ascending and descending total weight. The last three interleave the keys, as a real run does. File order and its reverse alone would miss `-3 +3 -4 +4`.
 All orders are exponentially many. Refusing every file with two governance keys would be complete, but refuses independent bans and charter changes.
 
-**Limit.** A dependency that shows only in another order is missed, and `sign` has no snapshot to check against.
+**Every order.** Four orders missed two additions that conflict only if they pass before two other rows, which come first by line and by weight in both directions. The selections for a dominant member
+missed the case in which only the first row of each key passes. Both checks now visit every combination of the keys' progress. That suffices: while each row has the effect that it has alone, a combination has one snapshot.
+Eight keys have 256 combinations and need 1,024 applications. `propose` refuses a file with more, instead of sampling it. The three cases of `GovernanceOrderTest` failed before.
+
+**Limit.** `sign` has no snapshot to check against, and gives no forecast. Above 256 combinations, the warning of `submit` only samples.
 
 **Test.** `GovernanceCommandsTest.refusesRowsThatAreValidOnlyInFileOrder` and `refusesARowThatNeedsARowOfAnotherKey`.

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import coop.cirrane.core.epoch.NodeInfo;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.KeyChange;
@@ -13,7 +14,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
 /**
@@ -21,6 +24,9 @@ import picocli.CommandLine.Option;
  * together, so such a member alone exceeds the fault bound.
  */
 public final class DominanceOptions {
+  /** That of 8 proposals of different keys. {@code propose} refuses a file with more selections. */
+  public static final int MAX_SELECTION_COUNT = 256;
+
   @Option(
       names = "--accept-dominant-member",
       paramLabel = "MEMBER_ID",
@@ -100,11 +106,44 @@ public final class DominanceOptions {
       }
     }
     results.addAll(steps);
+    results.addAll(listPartialResults(current, changesByProposal));
     for (Snapshot next : results) {
       describeDominant(next, member -> hasGrown(member, current, next))
           .forEach(descriptions::putIfAbsent);
     }
     return descriptions;
+  }
+
+  /**
+   * Returns the snapshot after every selection of proposals in which those of one key pass up to
+   * some point, or none if there are over {@link #MAX_SELECTION_COUNT}.
+   */
+  private static List<Snapshot> listPartialResults(
+      Snapshot current, List<List<KeyChange>> changesByProposal) {
+    record Selection(Set<List<String>> endedKeys, List<List<KeyChange>> proposals) {}
+    List<Selection> selections = List.of(new Selection(Set.of(), List.of()));
+    for (List<KeyChange> changes : changesByProposal) {
+      List<String> key = List.of(changes.getFirst().type(), changes.getFirst().key());
+      List<Selection> extended = new ArrayList<>();
+      for (Selection selection : selections) {
+        extended.add(
+            new Selection(
+                Sets.union(selection.endedKeys, Set.of(key)).immutableCopy(), selection.proposals));
+        if (!selection.endedKeys.contains(key)) {
+          extended.add(
+              new Selection(
+                  selection.endedKeys,
+                  Stream.concat(selection.proposals.stream(), Stream.of(changes)).toList()));
+        }
+      }
+      if (extended.size() > MAX_SELECTION_COUNT) {
+        return List.of();
+      }
+      selections = extended;
+    }
+    return selections.stream()
+        .map(selection -> applyProposals(current, selection.proposals).getLast())
+        .toList();
   }
 
   /** The result is negative if the member holds under a third of the weight. */
