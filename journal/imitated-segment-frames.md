@@ -27,6 +27,10 @@ A start now moves the unindexed records that a search found to an orphan, and ex
 
 **Cost.** Only a damaged file takes these paths. A repair decodes the blocks after the damage twice, and so does the execution of orphans, with one signature check per 256 blocks.
 
-**Limit.** An imitation can stand in for a destroyed block that is already indexed, until the repair. If that is the newest block, no child contradicts it. Only the salt would close that.
+**The newest block.** An imitation could still stand in for a destroyed block that was indexed, and a repair kept it if no child contradicted it. The state holds that block's header, so no salt is needed.
+A start now keeps the searched records of its newest files only as far as parent hashes link them to that header, and keeps a copy of the file if it drops one. A repair compares the newest block with it too.
+Genuine records between two damaged places of such a file are therefore unavailable until the repair. Both cases of `noImitationStandsInForTheNewestIndexedBlock` failed before.
+
+**Limit.** The files of a running backfill have no such check at a start, and a repair accepts a searched record whose child no peer delivers.
 
 **Tests.** All five cases of `ImitatedFrameTest` fail without the fix.

@@ -21,10 +21,12 @@ import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.ledger.archive.ProposalBytes;
 import coop.cirrane.ledger.engine.BlockOutcome;
 import coop.cirrane.ledger.engine.HeaderLogStore;
+import coop.cirrane.ledger.state.Tip;
 import coop.cirrane.ledger.table.MerkleNode;
 import coop.cirrane.ledger.table.StateChange;
 import coop.cirrane.ledger.table.StateReader;
 import coop.cirrane.ledger.table.StateSnapshot;
+import coop.cirrane.ledger.table.StateTable;
 import coop.cirrane.node.disk.StorageException;
 import coop.cirrane.node.storage.Manifest.Position;
 import coop.cirrane.node.storage.database.BufferedDatabase;
@@ -132,11 +134,17 @@ public final class DiskLedgerStore implements LedgerStore {
             manifest.tip().height(),
             Long.MAX_VALUE,
             Long.MAX_VALUE,
-            PageCopyFiles.TIP);
+            PageCopyFiles.TIP,
+            new TipAuthenticator(findTipHeader()));
     recoveredHeight = tipAppender.getNextHeight() - 1;
     if (manifest.gap().isPresent()) {
       markGapEnd();
     }
+  }
+
+  /** Returns the header of the state's last block, which needs no read of the log. */
+  Optional<BlockHeader> findTipHeader() {
+    return Tip.find(StateTable.openActive(this)).map(Tip::header);
   }
 
   /** A reader without the index, such as a backup, detects a gap only by the file after it. */

@@ -1,6 +1,8 @@
 package coop.cirrane.node.storage;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.ledger.archive.ArchivedBlock;
 import coop.cirrane.node.storage.segment.SegmentContents;
 import coop.cirrane.node.storage.segment.SegmentFile;
@@ -244,14 +246,19 @@ final class Scrubber {
         .count();
   }
 
-  /** Without {@code child}, any block of {@code height} passes. */
-  private static boolean isParent(
-      byte @Nullable [] record, long height, Optional<ArchivedBlock> child) {
+  /** The state authenticates its last block. Without {@code child}, any other block passes. */
+  private boolean isParent(byte @Nullable [] record, long height, Optional<ArchivedBlock> child) {
+    Optional<Digest> expectedHash =
+        child
+            .map(archived -> archived.header().parentHash())
+            .or(
+                () ->
+                    store
+                        .findTipHeader()
+                        .filter(header -> header.height() == height)
+                        .map(BlockHeader::computeHash));
     return DiskLedgerStore.decodeScannedRecord(record, height)
-        .filter(
-            archived ->
-                child.isEmpty()
-                    || child.get().header().parentHash().equals(archived.block().hash()))
+        .filter(archived -> expectedHash.map(archived.block().hash()::equals).orElse(true))
         .isPresent();
   }
 

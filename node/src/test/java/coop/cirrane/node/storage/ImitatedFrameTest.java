@@ -135,4 +135,53 @@ class ImitatedFrameTest {
       }
     }
   }
+
+  /** Destroys the headers of the last two frames. The last one's bytes then hold another block. */
+  private static void replaceNewestBlock(Path data, long height, ArchivedBlock imitation)
+      throws IOException {
+    Path path = TestFiles.listSegments(data).getLast();
+    long firstHeight = SegmentFile.parseFirstHeight(path);
+    byte[] bytes = Files.readAllBytes(path);
+    try (SegmentFile file = new SegmentFile(path, firstHeight)) {
+      int[] offsets = file.scan().offsets();
+      int index = (int) (height - firstHeight);
+      Arrays.fill(bytes, offsets[index - 1], offsets[index] + 20, (byte) 0);
+      ByteBuffer.wrap(bytes).put(offsets[index] + 20, encodeFrame(height, imitation.encode()));
+    }
+    Files.write(path, bytes);
+  }
+
+  @ParameterizedTest(name = "isRestarted={0}")
+  @ValueSource(booleans = {false, true})
+  void noImitationStandsInForTheNewestIndexedBlock(boolean isRestarted) throws IOException {
+    RandomLedger ledger = RandomLedger.create(1, 0);
+    RandomLedger other = RandomLedger.create(1, 0);
+    ledger.getChain().commitEmptyBlock();
+    other.getChain().commitEmptyBlock();
+    ArchivedBlock imitation =
+        ArchivedBlock.create(other.getChain().commitEmptyBlock(), Optional.empty());
+    ledger.getChain().advanceTime(1);
+    ledger.getChain().commitEmptyBlock();
+    long height = ledger.getHeight();
+    assertEquals(height, imitation.height());
+    Path data = directory.resolve("data");
+    if (isRestarted) {
+      ledger.openFilledStorage(data).close();
+      replaceNewestBlock(data, height, imitation);
+    }
+    try (LedgerStorage peer = ledger.openFilledStorage(directory.resolve("peer"));
+        LedgerStorage storage =
+            isRestarted ? ledger.openStorage(data) : ledger.openFilledStorage(data);
+        StorageMaintenance maintenance =
+            TestRepairs.createMaintenance(storage, ledger.getNetwork().scheme(), peer)) {
+      if (!isRestarted) {
+        storage.sync();
+        replaceNewestBlock(data, height, imitation);
+      }
+      assertNull(storage.getLog().read(height));
+      maintenance.getScrubber().scrubSegment(height);
+      ledger.copyBlocks(storage.getLedger(), height);
+      assertArrayEquals(peer.getLog().read(height), storage.getLog().read(height));
+    }
+  }
 }

@@ -224,6 +224,26 @@ public final class SegmentFile implements Closeable {
   }
 
   /**
+   * Marks those searched records up to {@code lastHeight} as missing in {@code scan} that {@code
+   * authenticator} rejects, and returns whether there was one.
+   */
+  boolean dropImitations(Scan scan, long lastHeight, SegmentLog.RecordAuthenticator authenticator) {
+    boolean hasRejected = false;
+    for (int index = Math.clamp(lastHeight - firstHeight, -1, scan.count() - 1);
+        index >= scan.searchStartIndex();
+        index--) {
+      long height = firstHeight + index;
+      if (scan.offsets()[index] != MISSING_OFFSET
+          && !authenticator.acceptRecord(height, findPayload(scan.offsets()[index], height))) {
+        scan.offsets()[index] = MISSING_OFFSET;
+        scan.endOffsets()[index] = 0;
+        hasRejected = true;
+      }
+    }
+    return hasRejected;
+  }
+
+  /**
    * Returns the first offset from the frame boundary {@code offset} on that has an intact frame, or
    * a frame whose length neither the next header nor the end of the frames confirms.
    */

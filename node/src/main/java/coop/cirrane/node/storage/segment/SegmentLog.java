@@ -132,6 +132,24 @@ public final class SegmentLog implements Closeable {
     return recover(lowestHeight, indexedHeight, maxHeight, endHeight, null);
   }
 
+  /** Like the last overload, without an authentication of searched records. */
+  public Appender recover(
+      long lowestHeight,
+      long indexedHeight,
+      long maxHeight,
+      long endHeight,
+      @Nullable PageCopyFiles pageCopyFiles)
+      throws IOException {
+    return recover(
+        lowestHeight, indexedHeight, maxHeight, endHeight, pageCopyFiles, (_, _) -> true);
+  }
+
+  /** Judges the indexed records that a search has found, by descending height. */
+  @FunctionalInterface
+  public interface RecordAuthenticator {
+    boolean acceptRecord(long height, byte @Nullable [] record);
+  }
+
   /**
    * Repairs a torn tail and returns an appender for the heights in [{@code lowestHeight}, {@code
    * endHeight}). Damage up to {@code indexedHeight} stays as a gap. Later records are kept while
@@ -143,7 +161,8 @@ public final class SegmentLog implements Closeable {
       long indexedHeight,
       long maxHeight,
       long endHeight,
-      @Nullable PageCopyFiles pageCopyFiles)
+      @Nullable PageCopyFiles pageCopyFiles,
+      RecordAuthenticator authenticator)
       throws IOException {
     NavigableMap<Long, Long> syncedLengths = readSyncedLengths(pageCopyFiles);
     Appender appender = createAppender(0, pageCopyFiles);
@@ -165,8 +184,10 @@ public final class SegmentLog implements Closeable {
         continue;
       }
       SegmentFile.Scan scan;
+      boolean hasRejectedRecord;
       try (SegmentFile file = new SegmentFile(entry.getValue(), firstHeight)) {
         scan = file.scan();
+        hasRejectedRecord = file.dropImitations(scan, indexedHeight, authenticator);
       }
       // A record that a search found is not executed. It moves to an orphan, which needs a head.
       while (nextHeight <= maxHeight
@@ -181,7 +202,7 @@ public final class SegmentLog implements Closeable {
             nextHeight,
             entry.getValue());
         createOrphan(firstHeight);
-      } else if (scan.lastFailedOffset() >= getEndOffset(scan, keptCount)) {
+      } else if (hasRejectedRecord || scan.lastFailedOffset() >= getEndOffset(scan, keptCount)) {
         createOrphan(firstHeight);
       }
       appender.seal();
