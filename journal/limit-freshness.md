@@ -30,3 +30,10 @@ has verified before, overrules it. `aReplayedAnswerLosesToANewerOneAndIsRefusedA
 
 A dry run is [read at one height](reads-at-one-height.md) from all URLs. A proof decides a difference, or the call fails, so two faulty nodes no longer outvote an honest one. A refusal of a read asks every URL, and names its nodes.
 `FaultyNodeTest.answersQueriesLikeAnHonestNodeDespiteTwoFaultyOnes` and `ComparedReadsTest` cover that, and a filtered `export`, which no longer prints `valid`.
+
+## A head from after the request
+
+A head whose time follows the request would end a replay without a new format, up to the clocks' offsets. `--max-age 1s` approximates that. On four idle nodes, five reads in a row then took 0.5, 5.0, 0.5, 4.5 and 5.0 s
+instead of about 0.5 s, since a requested empty block comes at most every 5 s. A block's time may also be 2 s ahead, so an exact bound adds that wait on any ledger, and fails for a client whose clock is ahead.
+It was not made the default. `FaultyValueReadsTest.knownIssueAReplacedValueIsProvedWithinTheMaximumAge` shows the replay, and
+`ComparedReadsTest.knownIssueAFaultyNodeEmptiesAFilteredListIfNoHonestOneAnswers` the unproved list.

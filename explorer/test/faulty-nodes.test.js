@@ -196,6 +196,20 @@ test("proves an honest node's values, and marks everything else as reported", as
   }
 });
 
+// Expected: the value 4, or no mark. A page cannot check its own code.
+test("knownIssue: a node that alters the explorer's code shows any value as proved", async (context) => {
+  const proxy = await startProxy(
+    devnet.url,
+    forwardUnchanged,
+    `new MutationObserver(() => {
+      for (const field of document.querySelectorAll("dd")) if (field.textContent === "4") field.textContent = "999";
+    }).observe(document.body, { childList: true, subtree: true });`,
+  );
+  context.after(proxy.stop);
+  const { provedSections } = await readPage(await openTab(context, proxy.url), KEY_ROUTE);
+  assert.deepEqual(provedSections[0].rows, [TYPE, "999", "3"]);
+});
+
 test("calls nothing proved without the genesis hash, and refuses another genesis", async (context) => {
   const unanchored = await readPage(await openTab(context, devnet.url, ""), KEY_ROUTE);
   assert.deepEqual(unanchored.provedSections, []);

@@ -12,8 +12,9 @@ import { text as readText } from "node:stream/consumers";
  *
  * @param {string} nodeUrl
  * @param {Fault} fault
+ * @param {string} addedCode what it appends to the explorer's main script, as the one exception
  */
-export async function startProxy(nodeUrl, fault) {
+export async function startProxy(nodeUrl, fault, addedCode = "") {
   /** @param {ApiRequest} request */
   const send = ({ path, query, body }) => fetch(`${nodeUrl}${path}?${query}`, body ? { method: "POST", body } : {});
 
@@ -26,6 +27,10 @@ export async function startProxy(nodeUrl, fault) {
 
   /** @param {ApiRequest} request */
   async function answerRequest(request) {
+    if (request.path.endsWith("/main.js")) {
+      const script = await send(request);
+      return new Response((await script.text()) + addedCode, { headers: script.headers });
+    }
     if (!request.path.startsWith("/v1/")) return send(request);
     const result = await fault(request, forward);
     return new Response(typeof result === "string" ? result : JSON.stringify(result));

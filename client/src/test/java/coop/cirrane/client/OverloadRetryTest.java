@@ -3,10 +3,12 @@ package coop.cirrane.client;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Lists;
 import coop.cirrane.core.api.ApiError;
+import coop.cirrane.core.api.ApiException;
 import coop.cirrane.core.api.ErrorCode;
 import coop.cirrane.core.api.StreamFrame;
 import coop.cirrane.core.codec.Digest;
@@ -18,6 +20,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -60,6 +64,33 @@ class OverloadRetryTest {
                   new ApiError(ErrorCode.OVERLOADED, "the queue is full")));
         } while (!submitted.contains(newest));
       }
+    }
+  }
+
+  /** Expected: an attempt in the second half of the lifetime, in which the queue can drain. */
+  @Test
+  @Tag("known-issue")
+  void knownIssueAQueueThatIsFullForHalfOfALifetimeRefusesTheProposal() throws Exception {
+    Genesis genesis =
+        Json.readFile(
+            Path.of(System.getProperty("cirrane.root"), "test-vectors", "genesis.json"),
+            Genesis.class);
+    try (ScriptedNode node = new ScriptedNode();
+        ClientContext context = new ClientContext(genesis);
+        CirraneClient client = new CirraneClient(context, List.of(node.getUrl()))) {
+      CompletableFuture<Boolean> connected = client.connect();
+      node.sendFrame(new StreamFrame.Pong(true, 0));
+      assertTrue(connected.join());
+      SignedProposal proposal = ScriptedNode.createProposal(genesis, 0, 2_000);
+      CompletableFuture<?> result = client.propose(proposal, TIMEOUT);
+      assertInstanceOf(StreamFrame.Submit.class, node.takeFrame());
+      Thread.sleep(1_100); // The client reads its own clock, and a longer pause changes nothing.
+      node.sendFrame(
+          new StreamFrame.Refused(
+              List.of(proposal.id()), new ApiError(ErrorCode.OVERLOADED, "the queue is full")));
+      Throwable failure = assertThrows(ExecutionException.class, result::get).getCause();
+      assertEquals(
+          ErrorCode.OVERLOADED, assertInstanceOf(ApiException.class, failure).getError().code());
     }
   }
 

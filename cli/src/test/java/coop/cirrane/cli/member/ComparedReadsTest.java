@@ -71,6 +71,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
@@ -796,5 +797,17 @@ class ComparedReadsTest {
         () ->
             client.getBlocks(1, epoch, TIMEOUT).join().blocks().size() > 1
                 && requestCount.get() > 0);
+  }
+
+  /** Expected: the matches, or no answer. The honest node is down, and the list has no proof. */
+  @Test
+  @Tag("known-issue")
+  void knownIssueAFaultyNodeEmptiesAFilteredListIfNoHonestOneAnswers() {
+    assertFalse(runQuery(cluster.getUrl(1), KEY_QUERY).findValues("key").isEmpty());
+    firstProxy.editAnswers(ENTRIES_PATH, page -> page.putArray("entries"));
+    secondProxy.close();
+    JsonNode list = runQuery(joinProxyUrls(), KEY_QUERY);
+    assertEquals(List.of(), list.findValues("key"));
+    assertEquals(BooleanNode.FALSE, list.get("proved"));
   }
 }

@@ -54,6 +54,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -476,6 +477,25 @@ class FaultyValueReadsTest {
           Optional.empty(),
           readCommand(command + " --max-age 1s", listUrls(2, false), SHORT_TIMEOUT));
     }
+  }
+
+  /** Expected: the value 2, or no answer. No signature shows that a head is the newest. */
+  @Test
+  @Tag("known-issue")
+  void knownIssueAReplacedValueIsProvedWithinTheMaximumAge() {
+    String command = "value --type tariff_parameter --key recent --max-age 1h";
+    passChange(ProposalType.TARIFF_PARAMETER, "recent", "1", null);
+    Map<String, ObjectNode> firstProofs = new ConcurrentHashMap<>();
+    editProofs(
+        proof ->
+            proof.setAll(
+                firstProofs
+                    .computeIfAbsent(proof.get("query").toString(), _ -> proof.deepCopy())
+                    .deepCopy()));
+    Object oldAnswer = readCommand(command, listUrls(1, false), TIMEOUT).orElseThrow();
+    passChange(ProposalType.TARIFF_PARAMETER, "recent", "2", null);
+    assertNotEquals(oldAnswer, readCommand(command, listUrls(0, true), TIMEOUT).orElseThrow());
+    assertEquals(oldAnswer, readCommand(command, listUrls(1, false), TIMEOUT).orElseThrow());
   }
 
   /** Delays each answer that has transitions by 7 s, as the verification of a long chain does. */
