@@ -92,7 +92,7 @@ const response = await fetch(`${baseUrl}/v1/proposals?wait_ms=30000`, {
   }),
 });
 const text = await response.text();
-// Status 202 means only that the node has received the proposal.
+// Status 202 means only that the proposal is open.
 if (response.status !== 200) {
   console.error(`no receipt; ${baseUrl} reports status ${response.status}: ${JSON.stringify(text)}`);
   process.exitCode = 1;

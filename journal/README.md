@@ -168,8 +168,7 @@ Most of these describe a bug and its fix. Those on sheets, ballot sets, late rec
 - **Limits of the design:** [limit-freshness](limit-freshness.md), [limit-lost-journal](limit-lost-journal.md), [limit-order-before-commit](limit-order-before-commit.md),
   [limit-padding](limit-padding.md), [limit-pruned-copies](limit-pruned-copies.md), [limit-quorum-overlap](limit-quorum-overlap.md),
   [limit-retired-keys](limit-retired-keys.md), [limit-rules-and-operators](limit-rules-and-operators.md), [limit-shared-capacity](limit-shared-capacity.md),
-  [limit-unstored-signature](limit-unstored-signature.md),
-  [received-proposal-has-one-copy](received-proposal-has-one-copy.md)
+  [limit-unstored-signature](limit-unstored-signature.md)
 - **Retired keys:** [retired-key-silences-successor](retired-key-silences-successor.md), [retired-keys-accuse-node](retired-keys-accuse-node.md),
   [retired-keys-halt-nodes](retired-keys-halt-nodes.md), [retired-keys-poison-backfill](retired-keys-poison-backfill.md),
   [retired-keys-undo-override](retired-keys-undo-override.md), [trusted-head-retired-keys](trusted-head-retired-keys.md)
@@ -193,7 +192,8 @@ Most of these describe a bug and its fix. Those on sheets, ballot sets, late rec
   [restored-nodes-report-ready](restored-nodes-report-ready.md), [sigterm-hangs-on-submission](sigterm-hangs-on-submission.md)
 - **Admission and withdrawals:** [backlog-delays-other-client](backlog-delays-other-client.md), [backlog-resend](backlog-resend.md), [colliding-keys](colliding-keys.md),
   [flood-starves-member](flood-starves-member.md), [large-withdrawals](large-withdrawals.md), [many-members-fill-in-flight-limit](many-members-fill-in-flight-limit.md),
-  [oversized-submission](oversized-submission.md), [quotas-across-changes](quotas-across-changes.md), [shared-withdrawal-slots](shared-withdrawal-slots.md),
+  [oversized-submission](oversized-submission.md), [quotas-across-changes](quotas-across-changes.md), [received-proposal-has-one-copy](received-proposal-has-one-copy.md),
+  [shared-withdrawal-slots](shared-withdrawal-slots.md),
   [withdrawal-after-rotation-lost](withdrawal-after-rotation-lost.md), [withdrawal-waits-behind-flood](withdrawal-waits-behind-flood.md),
   [withdrawn-proposal-reopened](withdrawn-proposal-reopened.md)
 - **Peer connections:** [bootstrap-and-rotated-key](bootstrap-and-rotated-key.md), [checkpoint-fetch-blames-peers](checkpoint-fetch-blames-peers.md),

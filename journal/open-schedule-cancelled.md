@@ -23,6 +23,7 @@ the limit of the warnings, a quarter of the time to the first deadline. Its firs
 It has a client of its own, so that a slow node which it gives up is still awaited for a refusal. A faulty node can hide a rival if every honest one takes over 0.5 s.
 `OpenSchedulesTest.aSilentNodeCostsNeitherTheCheckNorAShortDeadline` covers it.
 
-**What remains.** A proposal that a node has received and no block has opened is not seen, and the API and the Java client do not check.
+**What remains.** A proposal that a node had acknowledged and no block had opened was not seen. [An acknowledgment now follows the opening](received-proposal-has-one-copy.md), so only an unanswered or
+unknown submission is missed. No client can see that one, and the API and the Java client do not check. Only a rule of execution could close both.
 
 **Test.** `OpenSchedulesTest`, whose four cases of the order failed before.

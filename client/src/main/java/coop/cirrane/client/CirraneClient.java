@@ -146,7 +146,9 @@ public final class CirraneClient implements AutoCloseable {
     return tracker.track(proposalId, null, timeout);
   }
 
-  /** Hands a proposal to one node. That is not a commit, and a crash of the node can lose it. */
+  /**
+   * Submits a proposal until a node reports that a final block has opened it. That is no outcome.
+   */
   public CompletableFuture<SubmissionResult> submit(SignedProposal proposal, Duration timeout) {
     return requests.execute(Query.createSubmission(proposal), timeout);
   }

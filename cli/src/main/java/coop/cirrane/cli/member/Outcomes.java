@@ -59,7 +59,7 @@ final class Outcomes {
   static int printReceived(Output output, SubmissionResult result) {
     output.printResult(Json.MAPPER.valueToTree(result));
     output.printProgress(
-        "A node has received it. It is not committed yet; `cirrane receipt` waits for the outcome.");
+        "A node reports that it is open. It is not decided yet; `cirrane receipt` waits for the outcome.");
     return ExitCode.SUCCESS;
   }
 }

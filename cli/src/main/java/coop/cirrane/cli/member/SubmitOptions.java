@@ -49,7 +49,7 @@ final class SubmitOptions {
 
   @Option(
       names = "--no-wait",
-      description = "Return once a node has received the proposal, which is not a commit.")
+      description = "Return once a node reports that the proposal is open, without its outcome.")
   private boolean isNoWait;
 
   @Option(

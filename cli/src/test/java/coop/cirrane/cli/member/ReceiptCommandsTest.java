@@ -196,7 +196,7 @@ class ReceiptCommandsTest {
       cluster.stopNode(index);
     }
     SignedProposal held = cluster.createProposal("open", "1");
-    assertEquals(202, cluster.post(4, "/v1/proposals", held).statusCode());
+    assertTrue(cluster.post(4, "/v1/proposals", held).body().contains("has stored it"));
     cluster.stopNode(4);
     cluster.startNodes(0, 1, 2, 3);
     List<Object> withdraw =

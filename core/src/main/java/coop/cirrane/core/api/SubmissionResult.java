@@ -9,9 +9,11 @@ import org.jspecify.annotations.Nullable;
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record SubmissionResult(
     Status status, @Nullable Digest proposalId, @Nullable ApiError error) {
-  /** Whether the node holds the submission. */
+  /** A refusal with the code {@code unavailable} leaves the result unknown. */
   public enum Status {
-    /** The node forwards it from memory. It is not committed, and a crash can lose it. */
+    /**
+     * A final block holds it, by that node's word. A proposal is then open, and not yet decided.
+     */
     RECEIVED,
     REFUSED
   }

@@ -37,6 +37,7 @@ public final class ApiServer implements AutoCloseable {
   private final ReplicaGateway gateway;
   private final NodeMonitor monitor;
   private final Subscriptions subscriptions;
+  private final OpeningWatcher openings;
   private final ProposalIntake intake;
   private final HttpConnection.Services httpServices;
 
@@ -48,6 +49,7 @@ public final class ApiServer implements AutoCloseable {
     gateway = new ReplicaGateway(node);
     monitor = new NodeMonitor(node, gateway);
     subscriptions = new Subscriptions(node.archive(), receiptThread);
+    openings = new OpeningWatcher(node, gateway);
     intake = new ProposalIntake(node, gateway, monitor, subscriptions, metrics);
     var streamServices =
         new StreamSession.Services(
@@ -68,7 +70,7 @@ public final class ApiServer implements AutoCloseable {
             monitor,
             metrics,
             Optional.of(streamServices));
-    new ProposalRoutes(node, gateway, intake, subscriptions).register(router);
+    new ProposalRoutes(node, gateway, intake, subscriptions, openings).register(router);
     ReadRoutes.register(router, node, gateway, monitor, subscriptions);
     new StatusRoute(node, gateway, monitor).register(router);
     new RecoveryRoutes(node.nodeId(), gateway).register(router);
@@ -86,7 +88,7 @@ public final class ApiServer implements AutoCloseable {
   }
 
   public List<ReplicaListener> getListeners() {
-    return List.of(subscriptions, monitor);
+    return List.of(subscriptions, openings, monitor);
   }
 
   /** Starts to listen, and returns the bound address. */

@@ -63,7 +63,11 @@ record ReceiptRoute(LedgerAccess node, LedgerGateway gateway, Subscriptions subs
   }
 
   OptionalLong awaitDecision(ApiRequest request, Digest proposalId) throws InterruptedException {
-    long waitMs = request.getWaitMs();
+    return awaitDecision(request, proposalId, request.getWaitMs());
+  }
+
+  OptionalLong awaitDecision(ApiRequest request, Digest proposalId, long waitMs)
+      throws InterruptedException {
     CountDownLatch decided = new CountDownLatch(1);
     Subscriptions.Subscriber subscriber = _ -> decided.countDown();
     subscriptions.add(proposalId, subscriber);

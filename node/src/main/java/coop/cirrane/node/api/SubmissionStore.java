@@ -26,7 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Keeps each submission that the API has answered with {@code received} on disk, until a final
+ * Keeps each submission that no final block held by the end of its request on disk, until a final
  * block holds it or the ledger refuses it, and hands it to the replica again after a restart. The
  * replica has forwarded it before the sync starts, so no decision waits for this store
  * (journal/durable-submissions.md). Thread-safe.
@@ -97,7 +97,7 @@ public final class SubmissionStore implements ReplicaListener, AutoCloseable {
 
   public void registerMetrics(MeterRegistry registry) {
     Gauge.builder("cirrane.api.stored.submissions", this::countSubmissions)
-        .description("Submissions that were answered with received, and that no final block holds")
+        .description("Stored submissions that no final block holds")
         .register(registry);
   }
 

@@ -48,7 +48,8 @@ class BatchLimitTest {
                   new ApiMetrics(node.meterRegistry()));
           ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
         Router router = new Router();
-        new ProposalRoutes(node, gateway, intake, subscriptions).register(router);
+        new ProposalRoutes(node, gateway, intake, subscriptions, new OpeningWatcher(node, gateway))
+            .register(router);
         Router.Handler handler = router.match("POST", "/v1/proposals/batch").route().handler();
         var responses = new ExecutorCompletionService<ApiResponse>(threads);
         // Each batch waits for its one valid proposal, since the intake has not started.

@@ -1,6 +1,8 @@
 package coop.cirrane.node.api;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
@@ -11,9 +13,10 @@ import coop.cirrane.core.receipt.Receipt;
 import coop.cirrane.node.TestSupport;
 import java.io.IOException;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,8 +29,26 @@ class SubmissionDurabilityTest {
         .outcome();
   }
 
+  /** Requires that node 4 has no quorum. The requests wait side by side. */
+  private static void assertAllStored(ApiCluster cluster, Map<String, Object> bodiesByTarget) {
+    List<CompletableFuture<HttpResponse<String>>> responses =
+        bodiesByTarget.entrySet().stream()
+            .map(
+                request ->
+                    CompletableFuture.supplyAsync(
+                        () -> cluster.post(4, request.getKey(), request.getValue()),
+                        Thread::startVirtualThread))
+            .toList();
+    for (CompletableFuture<HttpResponse<String>> pending : responses) {
+      HttpResponse<String> response = pending.join();
+      assertEquals(response.uri().getPath().endsWith("batch") ? 202 : 503, response.statusCode());
+      assertTrue(response.body().contains("this node has stored it"), response.body());
+      assertFalse(response.body().contains("received"), response.body());
+    }
+  }
+
   @Test
-  void receivedSubmissionsSurviveAStopOfEveryNode(@TempDir Path directory) throws IOException {
+  void storedSubmissionsSurviveAStopOfEveryNode(@TempDir Path directory) throws IOException {
     try (ApiCluster cluster = new ApiCluster(directory)) {
       for (int index = 0; index < 4; index++) {
         cluster.stopNode(index);
@@ -41,12 +62,19 @@ class SubmissionDurabilityTest {
               cluster.getGenesis().ledgerId(),
               withdrawn.id(),
               cluster.getMemberKey(0).toPrivateKey());
-      assertEquals(202, cluster.post(4, "/v1/proposals", single).statusCode());
-      assertEquals(202, cluster.post(4, "/v1/proposals?wait_ms=10", awaited).statusCode());
-      assertEquals(
-          202, cluster.post(4, "/v1/proposals/batch", List.of(batched, withdrawn)).statusCode());
-      assertEquals(202, cluster.post(4, "/v1/withdrawals", withdrawal).statusCode());
-      assertEquals(202, cluster.post(4, "/v1/evidence", cluster.createEvidence()).statusCode());
+      assertAllStored(
+          cluster,
+          Map.of(
+              "/v1/proposals",
+              single,
+              "/v1/proposals?wait_ms=10",
+              awaited,
+              "/v1/proposals/batch",
+              List.of(batched, withdrawn),
+              "/v1/evidence",
+              cluster.createEvidence()));
+      assertAllStored(cluster, Map.of("/v1/withdrawals", withdrawal));
+
       // The first start finds no quorum, so the node cannot forward anything before its second
       // stop.
       cluster.stopNode(4);
@@ -72,25 +100,26 @@ class SubmissionDurabilityTest {
     }
   }
 
-  /** Expected: an outcome, or no 202 while one disk holds the only copy. */
   @Test
-  void knownIssueAReceivedProposalIsLostWithItsNodesDisk(@TempDir Path directory)
-      throws IOException {
+  void aReceivedProposalSurvivesTheLossOfItsNode(@TempDir Path directory) throws IOException {
     try (ApiCluster cluster = new ApiCluster(directory)) {
-      for (int index = 0; index < 4; index++) {
-        cluster.stopNode(index);
-      }
-      SignedProposal lost = cluster.createProposal("lost", "1");
-      assertEquals(202, cluster.post(4, "/v1/proposals", lost).statusCode());
-      Path log = cluster.getNode(4).getConfig().dataDirectory().resolve("submissions.log");
+      SignedProposal single = cluster.createProposal("open", "1");
+      SignedProposal batched = cluster.createProposal("open", "2");
+      TestSupport.waitUntil(
+          "both are received",
+          () ->
+              cluster.post(4, "/v1/proposals", single).statusCode() == 202
+                  && !cluster
+                      .post(4, "/v1/proposals/batch", List.of(single, batched))
+                      .body()
+                      .contains("refused"));
       cluster.stopNode(4);
-      Files.delete(log);
-      cluster.startNodes(0, 1, 2, 3, 4);
-
-      SignedProposal later = cluster.createProposal("later", "1");
-      assertEquals(202, cluster.post(4, "/v1/proposals", later).statusCode());
-      assertEquals(Outcome.PASSED, awaitOutcome(cluster, later));
-      assertEquals(404, cluster.get(0, "/v1/proposals/" + lost.id() + "/tally").statusCode());
+      for (SignedProposal proposal : List.of(single, batched)) {
+        String target = "/v1/proposals/" + proposal.id() + "/tally";
+        TestSupport.waitUntil(
+            "node 0 has a quorum", () -> cluster.get(0, target).statusCode() != 503);
+        assertEquals(200, cluster.get(0, target).statusCode());
+      }
     }
   }
 }
