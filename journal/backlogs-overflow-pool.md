@@ -30,7 +30,7 @@ The first and the last row are measured. The others follow from the code and fro
 ## After a restart of all nodes
 
 On 16 nodes, objections also ended one term, and in one run of five two terms, within 6 s of such a restart. The cold leader opened 8 and 41 proposals in its first blocks, and later ones stopped at the members' shares, just below a full batch. So no node saw a backlog.
-A node now assumes one if the first block that it commits is 1.5 s younger than its last stored one. Once per start, a leader can thus omit an input for 6 s in place of 2, which a feigned backlog allows too.
+A node now assumes one if the chain has a gap of 1.5 s around its start. A first version looked only at the first commit, which on 600 nodes was a block from before the outage, and 560 nodes objected. Once per start, a leader can thus omit an input for 6 s in place of 2, which a feigned backlog allows too.
 
 ## Tests
 

@@ -15,9 +15,9 @@ So a block took one to three of 194 marks. The duty of a mark does not grow with
 
 ## Fix
 
-- A late record with an eighth of that load in cold pages ends at a multiple of 2,048 numbers. At 600 nodes a block holds five such ranges, each for all of its signers.
+- A late record with an eighth of that load in pages older than 10 s ends at a multiple of 2,048 numbers. At 600 nodes a block holds five such ranges, each for all of its signers.
 - After a refusal for the cold load, the leader still offers records within the ranges that it has taken, and hot ones.
-- The assessments of late records count by their measured time.
+- A step and a sender's quota count what an assessment has read from the store, in place of all its cold pages. A useful record on open proposals still counts in full toward the step.
 - A marked record whose group exceeds a block's 16 aggregates is recorded singly. An aggregate counts as 20 records when a node judges whether blocks are saturated.
 
 | Other option | Why not |
@@ -27,9 +27,19 @@ So a block took one to three of 194 marks. The duty of a mark does not grow with
 | Measured time for all assessments | Built. Overdue ballots on 1,500 large proposals then counted in time, and a timely proposal waited over 5 s behind their decisions (`aTimelyBallotDoesNotWaitForOverdueOnes`). |
 | Aligned ranges for votes on open proposals too | Scattered manual votes would need more records before a deadline |
 
+## The first fix did not suffice
+
+A second run on 600 nodes, with a partition of 60 s, again had objections over marked late records end four terms. Each new leader took such records into its first blocks, and then almost none, with 1,000 in its pool. We found two more causes by reading:
+
+- The first fix aligned only records on *cold* pages. One node's record makes them hot for 8 s, so the others signed long unaligned records, which were too large once the pages had cooled.
+- A leader charges a sender for the cold pages of each useless record, and all cold records wait while it is in debt. A returning node starts with the pages that are about to expire, so 194 nodes sent the same expired range, each at the full price. The following ranges expired while they waited.
+
+**The second fix has not run on 600 nodes.** A simulation of 100 nodes, of which 30 returned after 60 s, did not show the bug before it: with 50 blocks a second, all late ballots were recorded in 8 s.
+
 **The price.** A returning node signs about five times as many late records.
 
 ## Tests
 
-`RecordPoolLoadTest.aBlockWithoutColdLoadToSpareTakesLateRecordsOnTheSamePagesAndOnHotOnes`, `aMarkedRecordDoesNotWaitWithItsGroupForAnAggregate` and `LateBallotCostTest.lateRecordsOnManyColdPagesEndAtTheSameNumbers` failed without the fix.
+`RecordPoolLoadTest.aBlockWithoutColdLoadToSpareTakesLateRecordsOnTheSamePagesAndOnHotOnes`, `aMarkedRecordDoesNotWaitWithItsGroupForAnAggregate`, `expiredRecordsOnTheSamePagesDelayNoLaterRecord` and `LateBallotCostTest.lateRecordsOnManyOldPagesEndAtTheSameNumbers` failed without the fixes.
+`replaysOnColdPagesAreExaminedWithinAQuotaAndDelayNoHotRecord` keeps its limit, and now has more pages than the memory holds, since replays on cached pages cost little.
 The weight of an aggregate has no test.

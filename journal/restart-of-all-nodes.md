@@ -30,6 +30,10 @@ The returned votes are those that the asker itself has sent over its authenticat
 
 A node that has answered as recovering and then resumes is now noticed up to 5 s later, unless a block commits. That can delay a fence, and never shortens the stall timeout. Up to 64 nodes nothing changes.
 
+## On 600 nodes
+
+In a second run, with six nodes on a machine and the profiler in a quarter of them, 90% were ready after 22 s, against 40 s. The layout and the profiler have a share in that. The requirement is 15 s.
+
 ## Tests
 
 Both cases of `RestartCostTest` failed without the fixes: 70 signature checks, and 276 queries in four rounds, among 70 nodes.

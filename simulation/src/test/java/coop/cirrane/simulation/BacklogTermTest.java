@@ -297,11 +297,18 @@ class BacklogTermTest extends ClusterTest {
   }
 
   /** Cold leaders open too few proposals for full batches, however many the clients repeat. */
-  @Test
-  void afterARestartOfAllNodesAnOmissionHasTheBoundOfABacklog() {
+  @ParameterizedTest(name = "hasUnfinishedBlock={0}")
+  @ValueSource(booleans = {false, true})
+  void afterARestartOfAllNodesAnOmissionHasTheBoundOfABacklog(boolean hasUnfinishedBlock) {
     startCluster(4, 100);
+    if (hasUnfinishedBlock) {
+      runFor(200, () -> submit(leader, 0, 1));
+      cluster.getNetwork().setFilter((_, _, message) -> !matchNewFinalizations().test(message));
+      runFor(200, () -> submit(leader, 0, 1));
+    }
     cluster.getNodes().forEach(SimulatedNode::crash);
     advanceSeconds(10);
+    cluster.getNetwork().heal();
     cluster.getNodes().forEach(SimulatedNode::start);
     cluster.runUntilReady(TIMEOUT);
     leader = cluster.getLeader();

@@ -63,9 +63,9 @@ class LateBallotCostTest extends CastingClusterTest {
     }
   }
 
-  /** A block pays for a cold page once, so records on the same pages can share it. */
+  /** A block pays for a page once. The first node's records make the pages hot for the second. */
   @Test
-  void lateRecordsOnManyColdPagesEndAtTheSameNumbers() {
+  void lateRecordsOnManyOldPagesEndAtTheSameNumbers() {
     startCluster(7);
     setChoice(Choice.BLANK, 5, 6);
     List<SignedProposal> proposals = openPages(150, 40, Duration.ofHours(1));
@@ -74,9 +74,9 @@ class LateBallotCostTest extends CastingClusterTest {
     List<SignedProposal> laterProposals = proposals.subList(100, proposals.size());
 
     cluster.getNode(5).castChoices(proposals, Choice.YES);
+    assertRecorded(Choice.YES, cluster.getNode(5), proposals);
     cluster.getNode(6).castChoices(laterProposals, Choice.YES);
 
-    assertRecorded(Choice.YES, cluster.getNode(5), proposals);
     assertRecorded(Choice.YES, cluster.getNode(6), laterProposals);
     Multiset<Long> lastNumbers = HashMultiset.create();
     listInputs(RangeRecord.class, height)

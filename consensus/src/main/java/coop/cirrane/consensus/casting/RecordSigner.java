@@ -59,10 +59,13 @@ final class RecordSigner {
   private static final int SHARED_WINDOW_SIZE = 1_024;
 
   /**
-   * A late record on many cold pages ends at a multiple of this number. Nodes that return together
+   * A late record on many old pages ends at a multiple of this number. Nodes that return together
    * then sign the same ranges, whose pages a block pays for once.
    */
   private static final int LATE_RANGE_LENGTH = 2_048;
+
+  /** A page of this age counts as old even if another node's late record has made it hot. */
+  private static final long MIN_OLD_PAGE_AGE_MS = 10_000;
 
   private static final int MIN_LATE_RANGE_LOAD = RecordBudget.MAX_SAFE_LOAD / 8;
 
@@ -202,6 +205,7 @@ final class RecordSigner {
     List<PageChoices> skippedPages = new ArrayList<>();
     long load = 0;
     long coldLoad = 0;
+    long oldLoad = 0;
     int wordCount = 0;
     while (!queue.isEmpty() && (pages.isEmpty() || !isSinglePage)) {
       PageChoices page = queue.iterator().next();
@@ -212,7 +216,7 @@ final class RecordSigner {
           || wordCount + page.getWordCount() > MAX_WORD_COUNT
           || (!pages.isEmpty() && !isWithinSpan(pages.getFirst(), page))
           || (bucket == TokenBucket.LATE
-              && coldLoad >= MIN_LATE_RANGE_LOAD
+              && oldLoad >= MIN_LATE_RANGE_LOAD
               && page.firstNumber / LATE_RANGE_LENGTH
                   != pages.getLast().firstNumber / LATE_RANGE_LENGTH)) {
         break;
@@ -226,6 +230,8 @@ final class RecordSigner {
         pages.add(page);
         load += pageLoad;
         coldLoad += view.isHot() ? 0 : pageLoad;
+        oldLoad +=
+            tip.timestampMs() - page.opening.timestampMs() >= MIN_OLD_PAGE_AGE_MS ? pageLoad : 0;
         wordCount += page.getWordCount();
       }
     }

@@ -28,6 +28,7 @@ public final class BacklogMonitor {
   /** That of the last block before this process started, if the ledger had one. */
   private final long storedTimestampMs;
 
+  private final long startWallTimeMs;
   private double meanByteCount;
   private long fullBatchCount;
 
@@ -40,6 +41,7 @@ public final class BacklogMonitor {
 
   public BacklogMonitor(ReplicaContext replica) {
     this.replica = replica;
+    startWallTimeMs = replica.host().getWallTimeMs();
     LedgerState stored = replica.getFinalizedState();
     storedTimestampMs = stored.height() == 0 ? Long.MAX_VALUE : stored.timestampMs();
   }
@@ -53,8 +55,11 @@ public final class BacklogMonitor {
     usualByteRate = updateRate(usualByteRate, USUAL_RATE_MS, elapsedMs, block);
     long ageMs = replica.host().getWallTimeMs() - getWaitStartMs(block.header());
     // If the ledger stopped with this node, the blocks of cold leaders are too few to show it.
+    long previousMs = parent == null ? storedTimestampMs : parent.timestampMs();
     boolean followsOutage =
-        parent == null && block.header().timestampMs() - Tuning.TERM_WORK_MS >= storedTimestampMs;
+        previousMs <= startWallTimeMs
+            && block.header().timestampMs() >= startWallTimeMs
+            && block.header().timestampMs() - previousMs >= Tuning.TERM_WORK_MS;
     parent = block.header();
     boolean isLate = ageMs >= replica.config().viewTimeoutMs();
     // After an outage, the mean would need several blocks.

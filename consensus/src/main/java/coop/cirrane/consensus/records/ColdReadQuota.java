@@ -5,14 +5,14 @@ import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.ledger.engine.EngineState;
-import coop.cirrane.ledger.engine.RecordAssessment;
 import coop.cirrane.ledger.page.PageView;
 import java.util.Arrays;
 
 /**
  * Limits the time in which this node reads cold pages for records that no block takes. Each sender
  * has a quota, and all senders together have a tenth of the thread. A record on hot pages needs
- * none, since it costs little more than its arrival did. Times are estimates.
+ * none, since it costs little more than its arrival did. Times are estimates from what the store
+ * has delivered, since the records of nodes that return together share their pages.
  */
 final class ColdReadQuota {
   private static final double REFILL_US_PER_MS = 100;
@@ -57,8 +57,8 @@ final class ColdReadQuota {
     return record.choices().firstNumber() >= floorNumber;
   }
 
-  long estimateReadUs(RangeRecord record, EngineState state, RecordAssessment assessment) {
-    return isHot(record, state) ? 0 : LOOKUP_US + assessment.coldLoad() / COLD_LOAD_PER_US;
+  long estimateReadUs(RangeRecord record, EngineState state, long load) {
+    return isHot(record, state) ? 0 : LOOKUP_US + load / COLD_LOAD_PER_US;
   }
 
   boolean allowsRecord(int senderIndex, RangeRecord record, EngineState state) {

@@ -111,9 +111,11 @@ public final class RecordPool {
     if (!quota.allowsRecord(senderIndex, record, tip)) {
       return Optional.empty();
     }
+    long initialLoad = tip.getReadLoad();
     RecordAssessment assessment = tip.assessRecord(record, timestampMs);
     if (assessment.refusal().isPresent()) {
-      quota.chargeSender(senderIndex, quota.estimateReadUs(record, tip, assessment));
+      quota.chargeSender(
+          senderIndex, quota.estimateReadUs(record, tip, tip.getReadLoad() - initialLoad));
     }
     return Optional.of(assessment);
   }
@@ -130,13 +132,14 @@ public final class RecordPool {
       RangeRecord record = pooled.getRecord();
       if (isWithinQuota(pooled, parent)
           && (readUs < MAX_READ_US_PER_STEP || quota.isHot(record, parent))) {
+        long initialLoad = parent.getReadLoad();
         RecordAssessment assessment = parent.assessRecord(record, timestampMs);
-        pooled.readUs = quota.estimateReadUs(record, parent, assessment);
-        // Nodes that return together share the pages of their late records, which are read once.
+        pooled.readUs = quota.estimateReadUs(record, parent, parent.getReadLoad() - initialLoad);
+        // The decisions that follow from ballots on open proposals read their pages too.
+        boolean mayDecide =
+            assessment.refusal().isEmpty() && assessment.bucket() != TokenBucket.LATE;
         readUs +=
-            assessment.bucket() == TokenBucket.LATE && context.getNowMs() < endMs
-                ? 0
-                : pooled.readUs;
+            mayDecide ? quota.estimateReadUs(record, parent, assessment.coldLoad()) : pooled.readUs;
         if (assessment.refusal().isEmpty()) {
           pooled.setUseful(context, assessment, timestampMs);
         } else {

@@ -282,6 +282,33 @@ class RecordPoolLoadTest {
     assertEquals(30, fixture.commitBlock().size());
   }
 
+  /** Nodes that return after a long absence start with the pages that are about to expire. */
+  @Test
+  void expiredRecordsOnTheSamePagesDelayNoLaterRecord() {
+    PoolFixture fixture = new PoolFixture(600);
+    int pageCount = 100;
+    for (int pageIndex = 0; pageIndex < 2 * pageCount; pageIndex++) {
+      long number = fixture.openProposals(1, pageIndex < pageCount ? 15_000 : 600_000);
+      fixture.chain.vote(number, "y", IntStream.range(194, 600).toArray());
+    }
+    fixture.makePagesCold();
+    for (int firstNumber : new int[] {0, pageCount}) {
+      for (int nodeIndex = 0; nodeIndex < 194; nodeIndex++) {
+        fixture.send(nodeIndex, fixture.signSingle(firstNumber, "y".repeat(pageCount), nodeIndex));
+      }
+    }
+    fixture.chain.advanceTime(6_000);
+
+    for (int count = 0; count < 10; count++) {
+      fixture.chain.advanceTime(70);
+      fixture.commitBlock();
+    }
+
+    for (int nodeIndex = 0; nodeIndex < 194; nodeIndex++) {
+      assertEquals(Choice.YES, fixture.getRecordedChoice(pageCount, nodeIndex));
+    }
+  }
+
   @Test
   void aMarkedRecordDoesNotWaitWithItsGroupForAnAggregate() {
     PoolFixture fixture = new PoolFixture(100);
@@ -314,18 +341,25 @@ class RecordPoolLoadTest {
   @Test
   void replaysOnColdPagesAreExaminedWithinAQuotaAndDelayNoHotRecord() {
     PoolFixture fixture = new PoolFixture(100);
-    for (int pageIndex = 0; pageIndex < 200; pageIndex++) {
-      fixture.openProposal();
-    }
+    // The ranges exceed the memory for cold pages, so each replay reads its pages from the store.
+    int rangeCount = 30;
     String text = "y".repeat(200);
-    fixture.chain.vote(0, text, IntStream.range(0, 30).toArray());
+    for (int rangeIndex = 0; rangeIndex < rangeCount; rangeIndex++) {
+      for (int pageIndex = 0; pageIndex < 200; pageIndex++) {
+        fixture.openProposal();
+      }
+      fixture.chain.vote(200L * rangeIndex, text, IntStream.range(0, 30).toArray());
+    }
     fixture.makePagesCold();
     long coldLoad =
         fixture.chain.getState().assessRecord(fixture.chain.signRecord(0, text, 0), 0).coldLoad();
     assertTrue(coldLoad > 1 << 20);
     for (int senderIndex = 0; senderIndex < 30; senderIndex++) {
       for (int signerIndex = 0; signerIndex < 30; signerIndex++) {
-        fixture.send(senderIndex, fixture.signSingle(0, text, signerIndex));
+        fixture.send(
+            senderIndex,
+            fixture.signSingle(
+                200L * ((11 * senderIndex + signerIndex) % rangeCount), text, signerIndex));
       }
     }
     for (int count = 0; count < 40; count++) {

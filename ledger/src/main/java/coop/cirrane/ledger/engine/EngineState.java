@@ -287,6 +287,11 @@ public final class EngineState implements LedgerState {
         isLate ? null : RecordRefusal.NOTHING_NEW, isLate, blockTimeMs);
   }
 
+  /** Returns a sum that grows by the load of each page and tally that is read from the store. */
+  public long getReadLoad() {
+    return pages.getReadLoad();
+  }
+
   /**
    * Returns whether an open proposal would pass or be rejected with further ballots: {@code
    * yesWeight} for it, and {@code otherWeight} with the other choices.

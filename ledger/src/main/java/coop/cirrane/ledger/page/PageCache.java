@@ -29,6 +29,10 @@ final class PageCache {
   private final LruBudget coldPages;
   private final LruBudget coldTallies;
   private int nodeCount;
+
+  /** The load of all pages and tallies that have been read from the store. */
+  long readLoad;
+
   private @Nullable BlockHeader tipHeader;
 
   PageCache(StateContext context, @Nullable BlockHeader tipHeader, int nodeCount) {
@@ -72,6 +76,7 @@ final class PageCache {
             opening.logIndex(),
             readRow(EngineKeys.PAGE_STATUS, lastNumber, PageStatus::read),
             null);
+    readLoad += PageLayout.LOAD_PER_PAGE;
     putPage(page, isHot);
     return page;
   }

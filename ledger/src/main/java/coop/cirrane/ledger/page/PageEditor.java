@@ -252,6 +252,7 @@ public final class PageEditor implements PageView {
   }
 
   private PageTally loadTally() {
+    table.cache.readLoad += base.tally == null ? load : 0;
     tally = base.getTally(table.context.table, table.epoch.snapshot());
     if (!isHot) {
       table.cache.onTallyUsed(base);

@@ -22,7 +22,7 @@ public final class PageLayout implements Encodable {
   /** The deadline of a carried position that an earlier rules version has decided. */
   public static final long CLOSED_DEADLINE_MS = 0;
 
-  private static final int LOAD_PER_PAGE = 8 << 10;
+  static final int LOAD_PER_PAGE = 8 << 10;
 
   /** Covers the weight sums and deadlines of a word. */
   private static final int LOAD_PER_WORD = 512;

@@ -63,6 +63,11 @@ public final class PageTable {
     this.usage = usage;
   }
 
+  /** Returns the load that the tables of this process have read from the store. */
+  public long getReadLoad() {
+    return cache.readLoad;
+  }
+
   /** Loads the finalized state. It reads the open pages, and the blocks of the hot ones. */
   public static PageTable load(
       StateContext context, Overlay overlay, @Nullable BlockHeader tipHeader, Epoch epoch) {
