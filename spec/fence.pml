@@ -10,8 +10,8 @@
  * Without a symbol the voter is honest. STOLEN_KEY adds a thief who signs anything with the first
  * key. COMPROMISED_NODE lets the node lie to an honest separate signer. OFFENDER replaces the voter
  * by one that signs both choices and commits fences at will. PAUSED_PROCESS lets a replaced process
- * resume. INCLUSION_PROOF adds a kind of evidence that the ledger does not have, and that would
- * remove the exception that fence-offender.pml states.
+ * resume. INCLUSION_PROOF adds the evidence of rules version 5, which removes the exception that
+ * fence-offender.pml states for version 4.
  */
 
 #include "common.pml"

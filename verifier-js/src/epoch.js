@@ -28,7 +28,7 @@ import {
 /** @import { Genesis } from "./genesis.js" */
 
 export const WINDOW_SIZE = 32;
-const LATEST_RULES_VERSION = 4;
+const LATEST_RULES_VERSION = 5;
 
 /**
  * Decompressing a key costs a square root, so the epochs of one chain share the results.
@@ -92,7 +92,7 @@ export class Epoch {
    * @param {Leaf | ({choices: string} & Attestation)} ballot
    */
   verifyBallot(path, openingHash, ballot) {
-    checkProof(this.rulesVersion !== RANGE_RULES_VERSION, `${path} is a sheet or a leaf, which rules version 4 lacks`);
+    checkProof(this.rulesVersion < RANGE_RULES_VERSION, `${path} is a sheet or a leaf, which rules version 4 lacks`);
     if (!("first_position" in ballot)) {
       const sheet = SHEET.encode({ opening_hash: openingHash, choices: ballot.choices });
       return this.#verifyAttestation(path, encodeTag("sheet") + this.#scope + sheet, ballot);
@@ -110,7 +110,7 @@ export class Epoch {
    * @param {LateRecord} record
    */
   verifyLateRecord(path, record) {
-    checkProof(this.rulesVersion !== RANGE_RULES_VERSION, `${path} is a late record, which rules version 4 lacks`);
+    checkProof(this.rulesVersion < RANGE_RULES_VERSION, `${path} is a late record, which rules version 4 lacks`);
     return this.#verifyAttestation(path, encodeTag("late_ballots") + this.#scope + LATE_MESSAGE.encode(record), record);
   }
 

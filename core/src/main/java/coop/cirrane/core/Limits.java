@@ -36,6 +36,11 @@ public final class Limits {
   public static final int MAX_BALLOT_RECORDS_PER_BLOCK = 4_096;
   public static final int MAX_WITHDRAWALS_PER_BLOCK = 256;
   public static final int MAX_EVIDENCE_PER_BLOCK = 8;
+  public static final int MAX_PARTS_PER_BLOCK = 256;
+
+  /** From rules version 5 on, so that evidence can hold the whole part of a record. */
+  public static final int MAX_RECORD_BYTES_PER_PART = 64 << 10;
+
   public static final int MAX_REJOINS_PER_BLOCK = 256;
 
   /** The longest interval from the time of a proposal's opening block to its deadline. */

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import coop.cirrane.core.Limits;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.Quotas;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.quota.ByteBudgets;
@@ -16,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @ParameterizedClass(name = "rulesVersion={0}")
-@ValueSource(ints = {3, 4})
+@ValueSource(ints = {3, 4, 5})
 class ByteBudgetTest {
   private static final String RULE = ProposalType.DISPATCH_RULE;
   private static final String LARGE_VALUE = "1".repeat(Limits.MAX_VALUE_BYTES);
@@ -82,23 +83,38 @@ class ByteBudgetTest {
     chain.commitEmptyBlock();
   }
 
-  /** Expected: the bytes that the earlier rate has refilled stay available. */
+  /** Earlier versions must keep their refusal, or their blocks would not replay. */
+  private Optional<Rejection.Code> getRefusalBeforeVersion5() {
+    return rulesVersion < RulesVersion.FIFTH
+        ? Optional.of(Rejection.Code.QUOTA_EXCEEDED)
+        : Optional.empty();
+  }
+
   @Test
-  void knownIssueALowerRefillRateTakesBackRefilledBytes() {
+  void aLowerRefillRateKeepsTheRefilledBytes() {
     chain = ProposalChain.create(network.withQuotas(new Quotas(1 << 20, 1 << 30)), rulesVersion);
     fillBlock(1, RULE, LARGE_VALUE);
     chain.advanceTime(40_000);
     assertEquals(Optional.empty(), check(1, RULE, LARGE_VALUE));
 
     applyChange(ProposalType.CHARTER_CHANGE, "quotas", "{\"refill_bytes_per_day\":1048576}");
-    assertEquals(
-        Optional.of(Rejection.Code.QUOTA_EXCEEDED),
-        check(1, RULE, LARGE_VALUE).map(Rejection::code));
+    assertEquals(getRefusalBeforeVersion5(), check(1, RULE, LARGE_VALUE).map(Rejection::code));
   }
 
-  /** Expected: a new member starts with a full budget, and without open proposals. */
   @Test
-  void knownIssueAMemberWithAReusedIdInheritsItsPredecessorsUse() {
+  void aHigherRefillRateRefillsNothingForThePast() {
+    chain = ProposalChain.create(network.withQuotas(new Quotas(1 << 20, 1 << 20)), rulesVersion);
+    fillBlock(1, RULE, LARGE_VALUE);
+    fillBlock(1, RULE, "1");
+    chain.advanceTime(40_000);
+    applyChange(ProposalType.CHARTER_CHANGE, "quotas", "{\"refill_bytes_per_day\":1073741824}");
+    assertEquals(rulesVersion < RulesVersion.FIFTH, check(1, RULE, LARGE_VALUE).isEmpty());
+    chain.advanceTime(2_000);
+    assertEquals(Optional.empty(), check(1, RULE, LARGE_VALUE));
+  }
+
+  @Test
+  void aMemberWithAReusedIdStartsWithAFullBudget() {
     chain = ProposalChain.create(network.withQuotas(new Quotas(1 << 20, 1 << 20)), rulesVersion);
     String addition =
         "{\"action\":\"add_member\",\"key\":\"%s\"}"
@@ -113,9 +129,7 @@ class ByteBudgetTest {
     assertTrue(
         chain.getState().epoch().snapshot().findMember(TestNetwork.getMemberId(9)).isEmpty());
     applyChange(ProposalType.MEMBERSHIP_CHANGE, TestNetwork.getMemberId(9), addition);
-    assertEquals(
-        Optional.of(Rejection.Code.QUOTA_EXCEEDED),
-        check(9, RULE, LARGE_VALUE).map(Rejection::code));
+    assertEquals(getRefusalBeforeVersion5(), check(9, RULE, LARGE_VALUE).map(Rejection::code));
   }
 
   @Test

@@ -39,7 +39,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Proposals of several changes, effective times, the charter, and values that name their target.
  */
 @ParameterizedClass(name = "rulesVersion={0}")
-@ValueSource(ints = {3, 4})
+@ValueSource(ints = {3, 4, 5})
 class GovernanceTest {
   private final TestNetwork network = TestNetwork.createModelled(30, 25, 15, 15, 10, 5);
   private final int rulesVersion;

@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** An open governance proposal is checked again against the nodes and members of its outcome. */
 @ParameterizedClass(name = "rulesVersion={0}")
-@ValueSource(ints = {3, 4})
+@ValueSource(ints = {3, 4, 5})
 class OpenChangesTest {
   private static final String NODE_ID = TestNetwork.getNodeId(4);
 

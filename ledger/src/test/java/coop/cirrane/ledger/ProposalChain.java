@@ -22,7 +22,7 @@ interface ProposalChain {
   static ProposalChain create(TestNetwork network, int rulesVersion) {
     return rulesVersion < RulesVersion.FOURTH
         ? new TestChain(network.withRulesVersion(rulesVersion))
-        : new OfEngine(EngineChain.createFenced(network));
+        : new OfEngine(EngineChain.createFenced(network, rulesVersion));
   }
 
   TestNetwork network();

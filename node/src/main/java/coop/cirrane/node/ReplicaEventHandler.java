@@ -43,7 +43,7 @@ record ReplicaEventHandler(
         epoch.snapshot().nodeCount(),
         epoch.snapshot().totalWeight(),
         epoch.rulesVersion());
-    if (epoch.rulesVersion() < RulesVersion.LATEST) {
+    if (epoch.rulesVersion() < RulesVersion.FOURTH) {
       LOG.info(
           "nodes with weight {} must run this release to upgrade the ledger; until then this node accepts no submission and casts no ballot",
           UpgradeConsent.getRequiredWeight(epoch));

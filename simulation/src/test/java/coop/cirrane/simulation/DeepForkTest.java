@@ -130,7 +130,7 @@ class DeepForkTest extends ClusterTest {
    */
   @ParameterizedTest(name = "isInOldEpoch={0}")
   @CsvSource({"false", "true"})
-  void retiredKeysHaltANodeOnlyWhileItIsInTheirEpoch(boolean isInOldEpoch) {
+  void knownIssueRetiredKeysHaltANodeWhileItIsInTheirEpoch(boolean isInOldEpoch) {
     start(createOptions(1, 4).setBehavior(0, SCRIPTED));
     SimulatedNode node = cluster.getNode(3);
     submitProposals(node, 3);

@@ -13,6 +13,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.evidence.OffenseKind;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.range.Anchor;
@@ -49,6 +50,7 @@ class HeldRecordTest extends OffenseTest {
   private void startCluster(Behavior offender) {
     start(
         createOptions(1, 7)
+            .setRulesVersion(RulesVersion.LATEST)
             .setBehavior(0, offender)
             .setBehavior(6, SCRIPTED)
             .setVotePattern((index, _) -> index == 0 ? Choice.BLANK : Choice.YES));
@@ -135,6 +137,22 @@ class HeldRecordTest extends OffenseTest {
     Anchor fence = restartOffender();
     send(getHolder(0), createMessage(signRecord(0, fence, 0, "n")));
     assertProved();
+  }
+
+  @ParameterizedTest(name = "escape={0}")
+  @ValueSource(strings = {"deadline", "removed page", "second fence"})
+  void aFenceExcusesNoChoiceAgainstACountedBallotThatCannotCount(String escape) {
+    boolean isFenced = escape.equals("second fence");
+    recordBallots(signRecord(0, passProposal(isFenced ? LIFETIME : SHORT_LIFETIME), "y"));
+    Message second = createMessage(signRecord(0, restartOffender(), 0, "n"));
+    switch (escape) {
+      case "deadline" -> advanceSeconds(8);
+      case "removed page" -> removeShortPages();
+      default -> restartOffender();
+    }
+    send(getHolder(0), second);
+    assertProved();
+    assertEquals(List.of(), listConflictCauses());
   }
 
   @Test

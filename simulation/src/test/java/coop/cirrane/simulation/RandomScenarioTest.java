@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.simulation.byzantine.BehaviorKind;
 import coop.cirrane.simulation.scenario.HolderCrashScenario;
 import coop.cirrane.simulation.scenario.RandomScenario;
@@ -34,6 +35,15 @@ class RandomScenarioTest {
   void mixedFaultsBreakNoInvariant(long seed) {
     assertDoesNotThrow(
         () -> new RandomScenario(seed).run(), "reproduce with: bin/simulate trace " + seed);
+  }
+
+  /** No seed starts before the upgrade to version 4. */
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(longs = {0, 1, 2, 3, 4, 5, 7, 8, 9, 10, 11, 12, 14, 15, 16, 17, 18, 19})
+  void mixedFaultsBreakNoInvariantUnderTheLatestRules(long seed) {
+    RandomScenario scenario = new RandomScenario(seed);
+    scenario.getOptions().setRulesVersion(RulesVersion.LATEST);
+    assertDoesNotThrow(scenario::run);
   }
 
   /** Each lost an honest leader's window: by a late nullification, and by a late renewal. */

@@ -6,8 +6,6 @@ import coop.cirrane.consensus.Replica;
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.codec.Digest;
-import coop.cirrane.core.entry.Entry;
-import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.range.Anchor;
 import coop.cirrane.core.vote.Statement;
@@ -21,7 +19,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -57,33 +54,6 @@ class UnprovedOffenseTest extends OffenseTest {
     assertProposalPasses();
     advanceSeconds(1);
     return cluster.getInvariants().getBlocks().getLast();
-  }
-
-  @Test
-  void knownIssueAFenceAndADeadlineExcuseAChoiceAgainstACountedBallot() {
-    startCluster(createOptions(1, 7));
-    assertOutcome(
-        Outcome.PASSED, client.submit(ProposalType.DISPATCH_RULE, Duration.ofSeconds(20)));
-    advanceSeconds(1);
-    long height = getCommittedHeight();
-    cluster.getNode(0).crash();
-    cluster.getNode(0).start();
-    cluster.runUntil(
-        "the fence is final",
-        TIMEOUT,
-        () -> getForger(0).state().voters().getVoter(0).fenceHeight() > height);
-    advanceSeconds(20);
-    Anchor fence = getForger(0).state().voters().getVoter(0).getFenceAnchor();
-    cluster
-        .getNode(0)
-        .getProcess()
-        .transmit(
-            List.of(getFollowers().getFirst().getId()),
-            createMessage(signRecord(0, fence, 0, "n")));
-    advanceSeconds(10);
-
-    assertEquals(List.of(Entry.Conflict.Cause.FENCE), listConflictCauses());
-    assertEquals(List.of(), listOffenseKinds(), FIXED_MESSAGE);
   }
 
   @ParameterizedTest(name = "delayMs={0}")

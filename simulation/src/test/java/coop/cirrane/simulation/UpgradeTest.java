@@ -34,9 +34,11 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -79,7 +81,7 @@ class UpgradeTest extends CastingClusterTest {
 
   private void runUntilUpgraded() {
     cluster.runUntil(
-        "the upgrade", TIMEOUT, () -> getEpoch().rulesVersion() == RulesVersion.LATEST);
+        "the upgrade", TIMEOUT, () -> getEpoch().rulesVersion() == RulesVersion.FOURTH);
   }
 
   @ParameterizedTest(name = "rulesVersion={0}")
@@ -127,13 +129,13 @@ class UpgradeTest extends CastingClusterTest {
         submitProposal();
         cluster.advanceTime(Duration.ofMillis(15));
       }
-      assertTrue(getEpoch().rulesVersion() < RulesVersion.LATEST || upgradedWeight >= 80);
+      assertTrue(getEpoch().rulesVersion() < RulesVersion.FOURTH || upgradedWeight >= 80);
       cluster.getNode(index).start();
       upgradedWeight += getEpoch().snapshot().getWeight(index);
     }
     client.waitUntilSettled(TIMEOUT);
     client.getProposals().forEach(proposal -> assertOutcome(Outcome.PASSED, proposal));
-    assertEquals(RulesVersion.LATEST, getEpoch().rulesVersion());
+    assertEquals(RulesVersion.FOURTH, getEpoch().rulesVersion());
     cluster.runUntilReady(TIMEOUT);
   }
 
@@ -273,6 +275,44 @@ class UpgradeTest extends CastingClusterTest {
 
     upgradeAllNodes();
     assertProposalPasses();
+  }
+
+  @Test
+  void theDecisionOnVersion5KeepsEveryBallotAlsoOfANodeThatIsDown() {
+    start(createChoiceOptions(7).setRulesVersion(RulesVersion.FOURTH));
+    setChoice(Choice.NO, 6);
+    setChoice(Choice.BLANK, 4, 5);
+    List<SignedProposal> proposals = openPages(3, 5, LIFETIME);
+    SimulatedNode node = cluster.getNode(6);
+    assertRecorded(Choice.NO, node, proposals);
+    node.crash();
+    setChoice(Choice.YES, 4, 5, 6);
+    assertOutcome(
+        Outcome.PASSED,
+        client.submit(
+            ProposalType.CHARTER_CHANGE, "rules_version", "{\"rules_version\":5}", LIFETIME));
+    runUntilEpoch(1);
+    assertEquals(RulesVersion.FIFTH, getEpoch().rulesVersion());
+    node.start();
+    cluster.runUntilReady(TIMEOUT);
+    assertRecorded(Choice.NO, node, proposals);
+    assertProposalPasses();
+  }
+
+  /** Expected: honest nodes with a commit quorum take input, under either rules version. */
+  @Test
+  @Tag("known-issue")
+  void knownIssueLessThanAThirdOfTheWeightWithholdsTheUpgradeAndAllInput() {
+    createLedger(new ClusterOptions(1, List.of(25, 25, 25, 25)), RulesVersion.THIRD);
+    history.openBatch(createProposals(1));
+    cluster.getNodes(0, 1, 2).forEach(SimulatedNode::start);
+    SignedProposal proposal = submitProposal();
+    advanceSeconds(30);
+    assertEquals(RulesVersion.THIRD, getEpoch().rulesVersion());
+    assertEquals(Optional.empty(), client.findOutcome(proposal));
+
+    cluster.getNode(3).start();
+    assertOutcome(Outcome.PASSED, proposal);
   }
 
   @Test

@@ -132,15 +132,15 @@ class CeremonyTest {
   @Test
   void checkShowsTheRulesVersionAndTheQuotas() throws IOException {
     runCommand(0, "ceremony", "assemble", "--output", fixture.genesisFile, descriptors);
-    replaceText(fixture.genesisFile, "\"rules_version\" : 4", "\"rules_version\" : 2");
+    replaceText(fixture.genesisFile, "\"rules_version\" : 5", "\"rules_version\" : 2");
     replaceText(fixture.genesisFile, "4294967296", "1048576");
     JsonNode checked = runCommand(0, "ceremony", "check", fixture.genesisFile);
     assertEquals(2, checked.path("rules_version").asInt());
     assertEquals(1_048_576, checked.path("budget_bytes").asInt());
 
-    replaceText(fixture.genesisFile, "\"rules_version\" : 2", "\"rules_version\" : 5");
+    replaceText(fixture.genesisFile, "\"rules_version\" : 2", "\"rules_version\" : 6");
     assertError(
-        "rules_version must be at most 4", runCommand(1, "ceremony", "check", fixture.genesisFile));
+        "rules_version must be at most 5", runCommand(1, "ceremony", "check", fixture.genesisFile));
   }
 
   @Test

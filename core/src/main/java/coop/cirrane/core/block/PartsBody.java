@@ -20,7 +20,7 @@ import java.util.function.Predicate;
  * without parts has the one empty encoding of all versions.
  */
 public final class PartsBody {
-  public static final int MAX_PART_COUNT = 256;
+  public static final int MAX_PART_COUNT = Limits.MAX_PARTS_PER_BLOCK;
 
   /** What the marker and the lengths of the parts add at most. */
   public static final int MAX_FRAMING_BYTES = 2 + 4 * MAX_PART_COUNT;
@@ -126,8 +126,12 @@ public final class PartsBody {
             reader.skipFixed(length);
             partHashes.add(Digest.hash(bodyBytes, reader.getOffset() - length, length));
           }
-          return Domain.BODY_PARTS.hash(writer -> writer.writeList(partHashes));
+          return computeHash(partHashes);
         });
+  }
+
+  static Digest computeHash(List<Digest> partHashes) {
+    return Domain.BODY_PARTS.hash(writer -> writer.writeList(partHashes));
   }
 
   private static int readPartLength(ByteReader reader, int partIndex) {

@@ -2,18 +2,23 @@ package coop.cirrane.core.block;
 
 import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.codec.DecodingException;
+import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.evidence.Ancestry;
 import coop.cirrane.core.evidence.EpochRecord;
 import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.evidence.Inclusion;
 import coop.cirrane.core.merkle.MerkleNodeSource;
 import coop.cirrane.core.merkle.MerkleProofs;
 import coop.cirrane.core.range.Anchor;
+import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.crypto.SignatureScheme;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
 
@@ -33,6 +38,51 @@ public final class RecordEvidence {
   }
 
   /**
+   * Returns empty if the part with {@code record} is too large, as it can be in rules version 4.
+   * Requires that {@code block} holds the record, and is {@code anchor} or an ancestor of it.
+   */
+  public static Optional<Inclusion> proveInclusion(
+      Block block, RangeRecord record, BlockHeader anchor, MerkleNodeSource headerLog) {
+    List<Digest> partHashes = new ArrayList<>();
+    byte[] selected = null;
+    for (BodyPart part : block.getParts()) {
+      byte[] bytes = part.encode();
+      partHashes.add(Digest.hash(bytes));
+      if (bytes.length <= Inclusion.MAX_PART_BYTES && part.inputs().contains(record)) {
+        selected = bytes;
+      }
+    }
+    BlockHeader header = block.header();
+    return Optional.ofNullable(selected)
+        .map(
+            bytes ->
+                new Inclusion(
+                    ByteBuffer.wrap(header.encode()),
+                    partHashes,
+                    ByteBuffer.wrap(bytes),
+                    header.equals(anchor)
+                        ? Optional.empty()
+                        : Optional.of(proveAncestry(header, anchor, headerLog))));
+  }
+
+  /** The epoch must be the block's, since an aggregate's bitmap has that epoch's node indexes. */
+  private static boolean verifyInclusion(Inclusion inclusion, EpochRecord signed, Anchor anchor) {
+    try {
+      BlockHeader header = ByteReader.decode(inclusion.header().array(), BlockHeader::read);
+      return header.epoch() == signed.epoch()
+          && areLinked(
+              new Anchor(header.height(), header.computeHash()), anchor, inclusion.ancestry())
+          && header.bodyHash().equals(PartsBody.computeHash(inclusion.partHashes()))
+          && inclusion.partHashes().contains(Digest.hash(inclusion.part().array()))
+          && ByteReader.decode(inclusion.part().array(), BodyPart::read)
+              .inputs()
+              .contains(signed.record());
+    } catch (DecodingException e) {
+      return false;
+    }
+  }
+
+  /**
    * Evidence of records must name a voter of the snapshot in the current epoch. Returns any other
    * evidence unchanged.
    *
@@ -46,7 +96,10 @@ public final class RecordEvidence {
     return evidence;
   }
 
-  /** Returns whether the offender signed both records, and whether one chain has both anchors. */
+  /**
+   * Returns whether the offender signed both records, one chain has both anchors, and any inclusion
+   * holds.
+   */
   public static boolean verify(
       SignatureScheme scheme,
       Evidence.OfRecords evidence,
@@ -60,6 +113,12 @@ public final class RecordEvidence {
             evidence.first().record().anchor(),
             evidence.second().record().anchor(),
             evidence.ancestry())
+        && evidence
+            .inclusion()
+            .map(
+                proof ->
+                    verifyInclusion(proof, evidence.first(), evidence.second().record().anchor()))
+            .orElse(true)
         && isSignedBy(scheme, evidence.first(), voterNumber, findEpoch)
         && isSignedBy(scheme, evidence.second(), voterNumber, findEpoch);
   }

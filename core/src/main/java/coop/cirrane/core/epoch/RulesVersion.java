@@ -19,8 +19,14 @@ public final class RulesVersion {
    */
   public static final int FOURTH = 4;
 
+  /**
+   * Has the formats of version 4. Shares a block's decisions among the members, and settles the
+   * quotas at a boundary.
+   */
+  public static final int FIFTH = 5;
+
   /** The highest version that this software implements. New ledgers start with it. */
-  public static final int LATEST = FOURTH;
+  public static final int LATEST = FIFTH;
 
   /** The highest version that a snapshot can name. */
   public static final int MAX = 127;

@@ -22,7 +22,7 @@ import java.util.List;
  */
 public record Ancestry(ByteBuffer laterHeader, long firstProposalNumber, List<Digest> path)
     implements Encodable {
-  private static final int MAX_HEADER_BYTES = 1_024;
+  static final int MAX_HEADER_BYTES = 1_024;
 
   public Ancestry {
     Limits.checkCounter("first_proposal_number", firstProposalNumber);

@@ -33,6 +33,11 @@ public sealed interface Evidence extends Encodable {
     return Domain.EVIDENCE.hash(this);
   }
 
+  /** Returns the evidence that an entry names and a proof shows. Only a block has an inclusion. */
+  default Evidence withoutInclusion() {
+    return this;
+  }
+
   /** Returns the evidence for two claims in either order. */
   static OfClaims create(long epoch, SignedClaim claim, SignedClaim otherClaim) {
     return OfClaims.isOrdered(claim, otherClaim)
@@ -41,7 +46,7 @@ public sealed interface Evidence extends Encodable {
   }
 
   static Evidence read(ByteReader reader) {
-    if (reader.peekByte() < OfContradiction.TAG) {
+    if (reader.peekByte() < OfRecords.INCLUSION_TAG) {
       return new OfClaims(reader.readLong(), SignedClaim.read(reader), SignedClaim.read(reader));
     }
     int tag = reader.readByte();
@@ -50,14 +55,15 @@ public sealed interface Evidence extends Encodable {
     return switch (tag) {
       case OfContradiction.TAG ->
           new OfContradiction(epoch, offenderIndex, reader.readLong(), RangeRecord.read(reader));
-      case OfRecords.TAG ->
+      case OfRecords.TAG, OfRecords.INCLUSION_TAG ->
           new OfRecords(
               epoch,
               offenderIndex,
               reader.readLong(),
               EpochRecord.read(reader),
               EpochRecord.read(reader),
-              reader.readOptional(Ancestry::read));
+              reader.readOptional(Ancestry::read),
+              tag == OfRecords.TAG ? Optional.empty() : Optional.of(Inclusion.read(reader)));
       default ->
           new OfChoices(
               epoch,
@@ -158,6 +164,8 @@ public sealed interface Evidence extends Encodable {
    * @param proposalNumber the first number on which the records differ
    * @param first its anchor is that of {@code second}, or is below it
    * @param ancestry present exactly if the anchors differ
+   * @param inclusion if present, the voter could see {@code first} in the chain when it signed
+   *     {@code second}, so no fence excuses it
    */
   record OfRecords(
       long epoch,
@@ -165,9 +173,21 @@ public sealed interface Evidence extends Encodable {
       long proposalNumber,
       EpochRecord first,
       EpochRecord second,
-      Optional<Ancestry> ancestry)
+      Optional<Ancestry> ancestry,
+      Optional<Inclusion> inclusion)
       implements Evidence {
     private static final int TAG = 0xfe;
+    private static final int INCLUSION_TAG = 0xfc;
+
+    public OfRecords(
+        long epoch,
+        int offenderIndex,
+        long proposalNumber,
+        EpochRecord first,
+        EpochRecord second,
+        Optional<Ancestry> ancestry) {
+      this(epoch, offenderIndex, proposalNumber, first, second, ancestry, Optional.empty());
+    }
 
     public OfRecords {
       checkOffender(epoch, offenderIndex);
@@ -196,19 +216,30 @@ public sealed interface Evidence extends Encodable {
 
     /** Returns this evidence for a later epoch, in which the voter has {@code nodeIndex}. */
     public OfRecords withEpoch(long laterEpoch, int nodeIndex) {
-      return new OfRecords(laterEpoch, nodeIndex, proposalNumber, first, second, ancestry);
+      return new OfRecords(
+          laterEpoch, nodeIndex, proposalNumber, first, second, ancestry, inclusion);
+    }
+
+    public OfRecords withInclusion(Optional<Inclusion> proof) {
+      return new OfRecords(epoch, offenderIndex, proposalNumber, first, second, ancestry, proof);
+    }
+
+    @Override
+    public OfRecords withoutInclusion() {
+      return withInclusion(Optional.empty());
     }
 
     @Override
     public void write(ByteWriter writer) {
       writer
-          .writeByte(TAG)
+          .writeByte(inclusion.isEmpty() ? TAG : INCLUSION_TAG)
           .writeLong(epoch)
           .writeCount(offenderIndex)
           .writeLong(proposalNumber)
           .write(first)
           .write(second)
           .writeOptional(ancestry);
+      inclusion.ifPresent(writer::write);
     }
 
     @Override

@@ -64,6 +64,7 @@ class CoreCodecTest {
         new Codec<>("Withdrawal", RandomValues::nextWithdrawal, Withdrawal::read),
         new Codec<>("Rejoin", RandomValues::nextRejoin, Rejoin::read),
         new Codec<>("Evidence", RandomValues::nextEvidence, Evidence::read),
+        new Codec<>("Inclusion", RandomValues::nextInclusionEvidence, Evidence::read),
         new Codec<>("record Evidence", RandomValues::nextRecordEvidence, Evidence::read),
         new Codec<>("BlockBody", RandomValues::nextBody, BlockBody::read),
         new Codec<>("SignedBlock", RandomValues::nextSignedBlock, SignedBlock::read),

@@ -14,6 +14,7 @@ import coop.cirrane.core.ballot.SparseChoices;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockBody;
 import coop.cirrane.core.block.BlockHeader;
+import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.block.ChainSegment;
 import coop.cirrane.core.block.Head;
 import coop.cirrane.core.block.HeaderExtension;
@@ -32,6 +33,7 @@ import coop.cirrane.core.epoch.VoterTable;
 import coop.cirrane.core.evidence.Ancestry;
 import coop.cirrane.core.evidence.EpochRecord;
 import coop.cirrane.core.evidence.Evidence;
+import coop.cirrane.core.evidence.Inclusion;
 import coop.cirrane.core.evidence.OffenseKind;
 import coop.cirrane.core.evidence.SignedClaim;
 import coop.cirrane.core.proposal.KeyChange;
@@ -327,6 +329,20 @@ public record RandomValues(Random random) {
         new HeaderExtension(
             nextCounter(), nextCounter(), nextDigest(), nextDigest(), random.nextBoolean());
     return nextHeader(nextDigest()).withExtension(Optional.of(extension));
+  }
+
+  public Evidence nextInclusionEvidence() {
+    Evidence evidence = nextRecordEvidence();
+    if (!(evidence instanceof Evidence.OfRecords pair)) {
+      return evidence;
+    }
+    return pair.withInclusion(
+        Optional.of(
+            new Inclusion(
+                ByteBuffer.wrap(nextExtendedHeader().encode()),
+                nextList(0, 3, this::nextDigest),
+                ByteBuffer.wrap(new BodyPart.Records(List.of(pair.first().record())).encode()),
+                pair.ancestry())));
   }
 
   public Evidence nextRecordEvidence() {

@@ -143,7 +143,7 @@ public record ArchivedBlock(
     if (hasBodyOfParts(block)) {
       for (BodyPart part : block.getParts()) {
         if (part instanceof BodyPart.EvidenceList(List<Evidence> inputs)) {
-          candidates.addAll(inputs);
+          candidates.addAll(Lists.transform(inputs, Evidence::withoutInclusion));
         }
       }
       candidates.addAll(listDerivedEvidence());
@@ -171,7 +171,8 @@ public record ArchivedBlock(
     entries.forEach(entry -> entry.findEvidenceHash().ifPresent(expectedHashes::add));
     for (BodyPart part : block.getParts()) {
       if (part instanceof BodyPart.EvidenceList(List<Evidence> inputs)) {
-        expectedHashes.removeAll(Set.copyOf(Lists.transform(inputs, Evidence::computeHash)));
+        expectedHashes.removeAll(
+            Set.copyOf(Lists.transform(inputs, input -> input.withoutInclusion().computeHash())));
       }
     }
     List<Evidence> derived = listDerivedEvidence();

@@ -7,9 +7,11 @@ import coop.cirrane.core.block.HeaderLogLeaf;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.epoch.SnapshotChange;
 import coop.cirrane.ledger.page.PageEdits;
+import coop.cirrane.ledger.state.AdmissionEpochs;
 import coop.cirrane.ledger.state.EntryLog;
 import coop.cirrane.ledger.state.Overlay;
 import coop.cirrane.ledger.state.StateLog;
@@ -26,6 +28,7 @@ import coop.cirrane.ledger.voter.VoterEdits;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * What follows from a block's admitted inputs. The constructor computes all that the header commits
@@ -80,7 +83,8 @@ final class BlockEffects {
             overlay, epoch, parent.values().edit(timestampMs), chain.conversionKey().isPresent());
     DecisionCursors cursors = DecisionCursors.load(parent.overlay, epoch.number());
     decider = new PageDecider(parent, overlay, cursors, writer, entries, timestampMs);
-    new TurnScheduler(parent, overlay, pages, decider, cursors, timestampMs).giveTurns(workLimits);
+    new TurnScheduler(parent, overlay, pages, decider, cursors, timestampMs, workLimits)
+        .giveTurns();
     evidenceLog.getContents().forEach(entries::appendEntry);
 
     openedTerms =
@@ -147,7 +151,19 @@ final class BlockEffects {
     overlay.updateRow(StateKeys.forSnapshot(), snapshot.encode());
     voters.closeEpoch(overlay, snapshot, endNumber);
     cursors.startEpoch(snapshot.epoch(), timestampMs, endNumber);
+    if (parent.epoch().rulesVersion() >= RulesVersion.FIFTH) {
+      settleQuotas(snapshot, endNumber);
+    }
     return snapshot;
+  }
+
+  /** A new member inherits no use from its ID, and new quotas apply only from this block on. */
+  private void settleQuotas(Snapshot next, long endNumber) {
+    Set<String> addedMemberIds =
+        new AdmissionEpochs(overlay, parent.epoch())
+            .listAddedMembers(decider.pendingChanges.listChanges());
+    pages.resetMemberUsage(overlay, addedMemberIds, endNumber);
+    parent.createAdmissions().closeEpoch(overlay, next, addedMemberIds, timestampMs);
   }
 
   BlockHeader createHeader(long view, int leaderIndex, Digest bodyHash) {

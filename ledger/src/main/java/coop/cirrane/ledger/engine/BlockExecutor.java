@@ -3,6 +3,7 @@ package coop.cirrane.ledger.engine;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import coop.cirrane.core.Limits;
 import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.BodyPart;
@@ -37,7 +38,7 @@ public final class BlockExecutor {
   private final NewProposals proposals;
   private final EvidenceLog evidenceLog;
   private final RecordCounter counter;
-  private final BodyBuilder body = new BodyBuilder();
+  private final BodyBuilder body;
   private boolean isFinished;
 
   BlockExecutor(
@@ -45,6 +46,7 @@ public final class BlockExecutor {
     this.workLimits = workLimits;
     this.parent = parent;
     this.timestampMs = timestampMs;
+    body = new BodyBuilder(parent.epoch().rulesVersion());
     long height = parent.height() + 1;
     overlay = new Overlay(parent.context, height, parent.epoch(), parent.overlay);
     pages = new PageEdits(parentPages, height, timestampMs);
@@ -87,9 +89,11 @@ public final class BlockExecutor {
 
   public Optional<RecordRefusal> addRecord(RangeRecord record) {
     RecordRefusal refusal =
-        hasCapacity(body.records) ? counter.addRecord(record) : RecordRefusal.BLOCK_FULL;
+        hasCapacity(body.records) && body.hasCapacityFor(record)
+            ? counter.addRecord(record)
+            : RecordRefusal.BLOCK_FULL;
     if (refusal == null) {
-      body.records.add(record);
+      body.addRecord(record);
     }
     return Optional.ofNullable(refusal);
   }
@@ -150,12 +154,15 @@ public final class BlockExecutor {
                   ? Optional.empty()
                   : Optional.of(
                       "a fence is stale, repeated or too early, or is in a boundary block");
-          case BodyPart.Upgrade _ -> Optional.of("the epoch already has rules version 4");
+          case BodyPart.Upgrade _ -> Optional.of("the epoch already has rules version 4 or later");
         };
     if (refusal.isPresent()) {
       throw new InvalidBlockException("an input is invalid: " + refusal.get());
     }
-    var _ = body.sealParts();
+    if (body.sealParts().size() > 1) {
+      throw new InvalidBlockException(
+          "the records of a part exceed " + Limits.MAX_RECORD_BYTES_PER_PART + " bytes");
+    }
   }
 
   /** The block stays in memory, and each garbage collection would copy its decoded words. */

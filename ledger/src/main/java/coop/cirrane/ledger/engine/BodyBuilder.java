@@ -1,8 +1,10 @@
 package coop.cirrane.ledger.engine;
 
+import coop.cirrane.core.Limits;
 import coop.cirrane.core.block.BodyPart;
 import coop.cirrane.core.block.NumberedWithdrawal;
 import coop.cirrane.core.block.PartsBody;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.range.Fence;
@@ -15,7 +17,12 @@ import org.jspecify.annotations.Nullable;
 /** Groups a block's inputs into parts, in the order of their execution. */
 final class BodyBuilder {
   private final List<BodyPart> parts = new ArrayList<>();
+  private final int maxRecordBytesPerPart;
   private int sealedCount;
+
+  /** The counted bytes of the records in the current part. */
+  private int recordByteCount;
+
   private @Nullable PendingInputs<?> current;
 
   final PendingInputs<SignedProposal> proposals = new PendingInputs<>(BodyPart.Proposals::new);
@@ -24,6 +31,11 @@ final class BodyBuilder {
       new PendingInputs<>(BodyPart.Withdrawals::new);
   final PendingInputs<Evidence> evidence = new PendingInputs<>(BodyPart.EvidenceList::new);
   final PendingInputs<Fence> fences = new PendingInputs<>(BodyPart.Fences::new);
+
+  BodyBuilder(int rulesVersion) {
+    maxRecordBytesPerPart =
+        rulesVersion < RulesVersion.FIFTH ? Integer.MAX_VALUE : Limits.MAX_RECORD_BYTES_PER_PART;
+  }
 
   /** The inputs of one kind that are in no part yet. */
   final class PendingInputs<T> {
@@ -55,7 +67,26 @@ final class BodyBuilder {
     }
   }
 
+  /** Returns false if the record needs a new part, and the body has its last. */
+  boolean hasCapacityFor(RangeRecord record) {
+    return !exceedsPart(record) || parts.size() + 1 < PartsBody.MAX_PART_COUNT;
+  }
+
+  void addRecord(RangeRecord record) {
+    if (exceedsPart(record)) {
+      endPart();
+    }
+    records.add(record);
+    recordByteCount += ResolvedRecord.countBytes(record);
+  }
+
+  private boolean exceedsPart(RangeRecord record) {
+    return recordByteCount > 0
+        && recordByteCount + ResolvedRecord.countBytes(record) > maxRecordBytesPerPart;
+  }
+
   private void endPart() {
+    recordByteCount = 0;
     if (current != null) {
       parts.add(current.removeAll());
       current = null;

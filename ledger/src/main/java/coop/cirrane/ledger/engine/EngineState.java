@@ -5,7 +5,6 @@ import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.NumberedWithdrawal;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
-import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.merkle.MerkleNodeSource;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -61,6 +60,7 @@ public final class EngineState implements LedgerState {
 
   private @Nullable DecisionCursors cursors;
   private @Nullable Admissions admissions;
+  private @Nullable Boolean hasMemberQueues;
 
   /** No open proposal has an earlier deadline. */
   private long minDeadlineMs;
@@ -154,7 +154,10 @@ public final class EngineState implements LedgerState {
 
   @Override
   public boolean hasQueuedWork() {
-    return isBoundaryDue() || getCursors().hasWork() || getChainRow().conversionKey().isPresent();
+    return isBoundaryDue()
+        || getCursors().hasWork()
+        || getChainRow().conversionKey().isPresent()
+        || hasMemberQueues();
   }
 
   @Override
@@ -219,7 +222,7 @@ public final class EngineState implements LedgerState {
 
   @Override
   public boolean isSupported() {
-    return epoch.rulesVersion() == RulesVersion.FOURTH;
+    return epoch.rulesVersion() <= context.latestRulesVersion;
   }
 
   @Override
@@ -381,6 +384,13 @@ public final class EngineState implements LedgerState {
       cursors = DecisionCursors.load(overlay, epoch.number());
     }
     return cursors;
+  }
+
+  private boolean hasMemberQueues() {
+    if (hasMemberQueues == null) {
+      hasMemberQueues = MemberQueues.hasQueuedPages(overlay);
+    }
+    return hasMemberQueues;
   }
 
   private Admissions getAdmissions() {

@@ -113,7 +113,7 @@ final class EvidenceLog {
     }
     inputCount++;
     inputByteCount += byteCount;
-    addEntries(findings, evidence);
+    addEntries(findings, evidence.withoutInclusion());
     return true;
   }
 
@@ -192,6 +192,9 @@ final class EvidenceLog {
 
   /** A voter of the snapshot is named in the current epoch, so no sender chooses its entry's. */
   private Optional<Finding> judgeRecords(Evidence.OfRecords pair) {
+    if (pair.inclusion().isPresent() && snapshot.rulesVersion() < RulesVersion.FIFTH) {
+      return Optional.empty();
+    }
     Snapshot named = getSnapshot(pair.epoch());
     if (named.rulesVersion() < RulesVersion.FOURTH || pair.offenderIndex() >= named.nodeCount()) {
       return Optional.empty();
@@ -219,6 +222,10 @@ final class EvidenceLog {
         || !hasCurrentKeys(nodeIndex, pair.first().epoch())
         || !hasCurrentKeys(nodeIndex, pair.second().epoch())) {
       return Excuse.ofRetiredKey(keyHeight);
+    }
+    // A fence excuses only a choice that the voter can have forgotten, and the tally had this one.
+    if (pair.inclusion().isPresent()) {
+      return Optional.empty();
     }
     OptionalLong fenceHeight =
         Voters.findFenceHeight(

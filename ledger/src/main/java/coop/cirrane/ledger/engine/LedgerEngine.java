@@ -38,8 +38,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The deterministic state machine of rules version 4 over a store. One thread calls it, except
- * where noted.
+ * The deterministic state machine of rules versions 4 and 5 over a store. One thread calls it,
+ * except where noted.
  */
 public final class LedgerEngine {
   private final StateContext context;
@@ -52,11 +52,11 @@ public final class LedgerEngine {
   private long importHeight;
 
   /**
-   * Loads the finalized state. Requires a genesis of rules version 4, or a store whose last block
-   * has that version or is the boundary that starts it.
+   * Loads the finalized state. Requires a genesis of rules version 4 or later, or a store whose
+   * last block has such a version or is the boundary that starts it.
    */
   public LedgerEngine(Genesis genesis, SignatureScheme scheme, LedgerStore store) {
-    this(new StateContext(genesis, scheme, store, RulesVersion.FOURTH));
+    this(new StateContext(genesis, scheme, store, RulesVersion.LATEST));
   }
 
   public LedgerEngine(StateContext context) {
@@ -94,7 +94,7 @@ public final class LedgerEngine {
             .orElseGet(() -> Epoch.createFirst(context.genesis));
     checkArgument(
         epoch.rulesVersion() >= RulesVersion.FOURTH,
-        "epoch %s must have rules version 4, got %s",
+        "epoch %s must have rules version 4 or later, got %s",
         epoch.number(),
         epoch.rulesVersion());
     long height = header == null ? 0 : header.height();

@@ -1,11 +1,14 @@
 package coop.cirrane.ledger.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import coop.cirrane.core.ballot.Choice;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.entry.Entry;
 import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
@@ -21,10 +24,12 @@ import coop.cirrane.ledger.terms.BatchTerms;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -48,8 +53,11 @@ final class PageDecider {
   /** After this time, reading one proposal of a page can take reading its whole opening block. */
   private static final long CACHED_PROPOSAL_AGE_MS = 30_000;
 
-  /** A change with an effective time rewrites its key's whole schedule. */
+  /** A change with an effective time reads and extends its key's schedule. */
   private static final int SCHEDULED_CHANGE_WORK = 4;
+
+  /** From rules version 5 on: removing a version hashes its key's whole schedule again. */
+  private static final int REWRITTEN_VERSIONS_PER_WORK = 8;
 
   final List<DecidedProposal> decisions = new ArrayList<>();
   final PendingChanges pendingChanges;
@@ -64,7 +72,11 @@ final class PageDecider {
 
   /** {@code proposal} is present if the outcome is passed. */
   private record Verdict(
-      int position, Outcome outcome, Count count, @Nullable SignedProposal proposal) {}
+      int position,
+      Outcome outcome,
+      Count count,
+      @Nullable SignedProposal proposal,
+      ValueWriter.Result result) {}
 
   /** The weights that pass proposals in one epoch. */
   private static final class Thresholds {
@@ -147,13 +159,15 @@ final class PageDecider {
   }
 
   /**
-   * Decides what can be decided, by position, and at least one such proposal.
+   * Decides what can be decided among {@code open}, by position, and at least one such proposal.
    *
+   * @param memberQueues if present, takes the approved proposals that exceed their member's share,
+   *     and all later ones of that member
    * @return false if the budget ran out before the last of them
    */
-  boolean decidePage(PageEditor page, boolean isGovernanceOnly, WorkBudget budget) {
+  boolean decidePage(
+      PageEditor page, BitSet open, WorkBudget budget, @Nullable MemberQueues memberQueues) {
     PageLayout layout = page.layout();
-    BitSet open = page.getOpenPositions(isGovernanceOnly);
     budget.charge(TURN_WORK);
     if (open.isEmpty()) {
       return true;
@@ -171,6 +185,7 @@ final class PageDecider {
     BitSet decided = new BitSet();
     boolean hasProposalsInMemory =
         timestampMs - page.batch().openingHeader().timestampMs() <= CACHED_PROPOSAL_AGE_MS;
+    Set<String> deferredMemberIds = new HashSet<>();
     int position = open.nextSetBit(0);
     for (;
         position >= 0 && (verdicts.isEmpty() || budget.hasWorkLeft());
@@ -191,18 +206,49 @@ final class PageDecider {
       } else if (outcome == null && deadlineMs < timestampMs) {
         outcome = Outcome.EXPIRED;
       }
-      if (outcome != null) {
-        SignedProposal passed =
-            outcome == Outcome.PASSED ? page.batch().getProposal(position) : null;
-        budget.charge(passed == null ? 1 : getWork(passed, page.batch().getTerms(), position));
-        if (passed != null && !hasProposalsInMemory) {
-          budget.charge(page.batch().getTerms().getOffset(layout.size()) / BYTES_PER_WORK);
+      if (outcome == null) {
+        continue;
+      }
+      SignedProposal passed = null;
+      ValueWriter.Result result = ValueWriter.Result.NONE;
+      long work = 1;
+      if (outcome == Outcome.PASSED) {
+        BatchTerms terms = page.batch().getTerms();
+        String memberId = terms.getCategory(position).memberId();
+        if (memberQueues != null && memberQueues.hasQueue(memberId)) {
+          if (deferredMemberIds.add(memberId)) {
+            memberQueues.addPage(memberId, layout.lastNumber());
+          }
+          continue;
+        }
+        passed = page.batch().getProposal(position);
+        if (!hasProposalsInMemory) {
+          budget.charge(terms.getOffset(layout.size()) / BYTES_PER_WORK);
           hasProposalsInMemory = true;
         }
-        verdicts.add(new Verdict(position, outcome, count, passed));
-        count.decided.set(position);
-        decided.set(position);
+        work = getWork(passed, terms, position);
+        WorkBudget share = memberQueues == null ? null : memberQueues.getShare(memberId);
+        if (share != null && !share.coversWork(work)) {
+          requireNonNull(memberQueues).addPage(memberId, layout.lastNumber());
+          continue;
+        }
+        result =
+            values.applyProposal(
+                passed.proposal(),
+                pendingChanges,
+                page.batch().openingHeader().epoch(),
+                appender.getNextIndex() + verdicts.size());
+        if (epoch.rulesVersion() >= RulesVersion.FIFTH) {
+          work += values.takeRewrittenVersionCount() / REWRITTEN_VERSIONS_PER_WORK;
+        }
+        if (share != null) {
+          share.charge(work);
+        }
       }
+      budget.charge(work);
+      verdicts.add(new Verdict(position, outcome, count, passed, result));
+      count.decided.set(position);
+      decided.set(position);
     }
     if (!verdicts.isEmpty()) {
       verdicts.forEach(verdict -> appendDecision(page, verdict));
@@ -261,14 +307,7 @@ final class PageDecider {
 
   private void appendDecision(PageEditor page, Verdict verdict) {
     int position = verdict.position;
-    ValueWriter.Result result =
-        verdict.proposal == null
-            ? ValueWriter.Result.NONE
-            : values.applyProposal(
-                verdict.proposal.proposal(),
-                pendingChanges,
-                page.batch().openingHeader().epoch(),
-                appender.getNextIndex());
+    ValueWriter.Result result = verdict.result;
     WeighedColumns columns = verdict.count.columns;
     Entry entry =
         appender.appendEntry(

@@ -184,16 +184,20 @@ final class ResolvedRecord {
   }
 
   private RecordBudget.Use createUse(long pageLoad, long coldPageLoad) {
-    long byteCount = (long) FIXED_BYTES + choices.byteCount();
     long cost =
         RecordBudget.getSignatureCost(record)
             + (long) nodeIndexes.length
                 * (choices.wordCount() + WORDS_PER_PAGE * pageCount)
                 / WORDS_PER_COST;
-    if (record.attestation() instanceof VoterAttestation.Aggregate aggregate) {
-      byteCount += Math.ceilDiv(aggregate.signers().nodeCount(), Byte.SIZE);
-    }
-    return new RecordBudget.Use(byteCount, cost, pageLoad, coldPageLoad);
+    return new RecordBudget.Use(countBytes(record), cost, pageLoad, coldPageLoad);
+  }
+
+  /** Returns the bytes that the limits count, which are at least those in a part. */
+  static int countBytes(RangeRecord record) {
+    int byteCount = FIXED_BYTES + record.choices().byteCount();
+    return record.attestation() instanceof VoterAttestation.Aggregate aggregate
+        ? byteCount + Math.ceilDiv(aggregate.signers().nodeCount(), Byte.SIZE)
+        : byteCount;
   }
 
   RecordAssessment createAssessment(

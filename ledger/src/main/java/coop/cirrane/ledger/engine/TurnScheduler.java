@@ -6,23 +6,36 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.ledger.page.PageEditor;
 import coop.cirrane.ledger.page.PageEdits;
 import coop.cirrane.ledger.state.Overlay;
 import coop.cirrane.ledger.table.EngineKeys;
+import coop.cirrane.ledger.terms.BatchTerms;
+import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the pages that get a turn in one block. Each source of turns has its own bound on work,
  * so a backlog in one delays no other.
  */
 final class TurnScheduler {
+  /**
+   * A pause takes about 10 times as long as its work. See journal/long-schedules-delay-blocks.md.
+   */
+  private static final int WORK_PER_PAUSE_MS = 20;
+
   private final EngineState parent;
   private final Overlay overlay;
   private final PageEdits pages;
   private final PageDecider decider;
   private final DecisionCursors cursors;
   private final long timestampMs;
+  private final WorkLimits limits;
+
+  /** Null before rules version 5. */
+  private final @Nullable MemberQueues memberQueues;
 
   TurnScheduler(
       EngineState parent,
@@ -30,16 +43,22 @@ final class TurnScheduler {
       PageEdits pages,
       PageDecider decider,
       DecisionCursors cursors,
-      long timestampMs) {
+      long timestampMs,
+      WorkLimits limits) {
     this.parent = parent;
     this.overlay = overlay;
     this.pages = pages;
     this.decider = decider;
     this.cursors = cursors;
     this.timestampMs = timestampMs;
+    this.limits = limits;
+    memberQueues =
+        parent.epoch().rulesVersion() < RulesVersion.FIFTH
+            ? null
+            : new MemberQueues(overlay, limits.getMemberShareWork());
   }
 
-  void giveTurns(WorkLimits limits) {
+  void giveTurns() {
     List<PageEditor> changed = pages.listPagesForTurn();
     processQueue(
         GOVERNANCE_QUEUE,
@@ -50,6 +69,59 @@ final class TurnScheduler {
     if (cursors.isSweeping()) {
       processSweep(new WorkBudget(limits.sweepWork()));
     }
+    if (memberQueues != null) {
+      processMemberQueues(memberQueues, new WorkBudget(limits.getMemberQueueWork()));
+      memberQueues.writeRow();
+    }
+  }
+
+  /**
+   * A member that exhausts the budget gets its next turn after all the others. An atomic proposal
+   * can exceed any budget, and its member then pauses, so that most blocks stay short.
+   */
+  private void processMemberQueues(MemberQueues queues, WorkBudget budget) {
+    for (String memberId : queues.listDueMembers(timestampMs)) {
+      while (queues.hasQueue(memberId)) {
+        boolean isComplete = giveMemberTurn(memberId, queues.getFirstPage(memberId), budget);
+        long pauseMs = Math.max(0, budget.getOverdraft() - limits.queueWork()) / WORK_PER_PAUSE_MS;
+        // The page stays during a pause, so that the member's next proposals wait too.
+        if (isComplete && pauseMs == 0) {
+          queues.removeFirstPage(memberId);
+        }
+        if (!budget.hasWorkLeft()) {
+          if (queues.hasQueue(memberId)) {
+            queues.postponeMember(memberId, timestampMs + pauseMs);
+          }
+          return;
+        }
+      }
+    }
+  }
+
+  private boolean giveMemberTurn(String memberId, long lastNumber, WorkBudget budget) {
+    PageEditor page = pages.findContainingPage(lastNumber);
+    if (page == null || !page.hasOpenProposals()) {
+      budget.charge(PageDecider.TURN_WORK);
+      return true;
+    }
+    BatchTerms terms = page.batch().getTerms();
+    BitSet positions = new BitSet();
+    page.getOpenPositions(false).stream()
+        .filter(position -> terms.getCategory(position).memberId().equals(memberId))
+        .forEach(positions::set);
+    return givePartialTurn(page, positions, budget);
+  }
+
+  /** The sweep skips a page that is up to date, so its other proposals need the main queue. */
+  private boolean givePartialTurn(PageEditor page, BitSet positions, WorkBudget budget) {
+    if (page.isStale()) {
+      enqueuePage(MAIN_QUEUE, page);
+    }
+    return decider.decidePage(page, positions, budget, null);
+  }
+
+  private boolean giveWholeTurn(PageEditor page, WorkBudget budget) {
+    return decider.decidePage(page, page.getOpenPositions(false), budget, memberQueues);
   }
 
   /** A changed page that gets its whole turn at once needs no row. */
@@ -79,11 +151,9 @@ final class TurnScheduler {
   }
 
   private boolean giveQueuedTurn(int queueIndex, PageEditor page, WorkBudget budget) {
-    // The sweep skips a page that is up to date, so its other proposals need the main queue.
-    if (queueIndex == GOVERNANCE_QUEUE && page.isStale()) {
-      enqueuePage(MAIN_QUEUE, page);
-    }
-    return decider.decidePage(page, queueIndex == GOVERNANCE_QUEUE, budget);
+    return queueIndex == GOVERNANCE_QUEUE
+        ? givePartialTurn(page, page.getOpenPositions(true), budget)
+        : giveWholeTurn(page, budget);
   }
 
   private boolean isEmpty(int queueIndex) {
@@ -106,15 +176,21 @@ final class TurnScheduler {
             EngineKeys.EXPIRY.createKey(cursors.expiryFloorMs),
             EngineKeys.EXPIRY.createKey(timestampMs),
             budget.getMaxTurnCount());
+    // An overdue proposal that waits in its member's queue still needs the weights of its deadline.
+    long maxFloorMs = timestampMs;
     for (byte[] key : keys) {
-      cursors.expiryFloorMs = EngineKeys.readNumber(key, 0);
-      if (!budget.hasWorkLeft() || !giveTurn(EngineKeys.readNumber(key, 1), budget)) {
+      long lastNumber = EngineKeys.readNumber(key, 1);
+      cursors.expiryFloorMs = Math.min(maxFloorMs, EngineKeys.readNumber(key, 0));
+      if (!budget.hasWorkLeft() || !giveTurn(lastNumber, budget)) {
         return;
+      }
+      if (memberQueues != null && requireNonNull(pages.findPage(lastNumber)).hasOverdueProposal()) {
+        maxFloorMs = cursors.expiryFloorMs;
       }
     }
     // The first block carries batches whose deadlines have passed, and writes their rows itself.
     if (!parent.needsConversion()) {
-      cursors.expiryFloorMs = timestampMs;
+      cursors.expiryFloorMs = maxFloorMs;
     }
   }
 
@@ -142,7 +218,7 @@ final class TurnScheduler {
   @CanIgnoreReturnValue
   private boolean giveTurn(long lastNumber, WorkBudget budget) {
     PageEditor page = requireNonNull(pages.findPage(lastNumber));
-    boolean isComplete = decider.decidePage(page, false, budget);
+    boolean isComplete = giveWholeTurn(page, budget);
     if (!isComplete) {
       enqueuePage(MAIN_QUEUE, page);
     }

@@ -103,6 +103,11 @@ final class ValueWriter {
             });
   }
 
+  /** See {@link Editor#takeRewrittenVersionCount}. */
+  int takeRewrittenVersionCount() {
+    return editor.takeRewrittenVersionCount();
+  }
+
   ValueMap build() {
     return editor.build();
   }

@@ -4,12 +4,21 @@ package coop.cirrane.ledger.engine;
 final class WorkBudget {
   private long remainingWork;
 
-  WorkBudget(int work) {
+  WorkBudget(long work) {
     remainingWork = work;
   }
 
   boolean hasWorkLeft() {
     return remainingWork > 0;
+  }
+
+  boolean coversWork(long work) {
+    return remainingWork >= work;
+  }
+
+  /** Returns how far the charges exceed the budget, or 0. */
+  long getOverdraft() {
+    return Math.max(0, -remainingWork);
   }
 
   void charge(long work) {

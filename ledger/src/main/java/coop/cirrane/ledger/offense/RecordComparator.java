@@ -5,6 +5,7 @@ import coop.cirrane.core.block.Block;
 import coop.cirrane.core.block.BlockHeader;
 import coop.cirrane.core.block.RecordEvidence;
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.evidence.Ancestry;
 import coop.cirrane.core.evidence.EpochRecord;
@@ -33,6 +34,7 @@ public record RecordComparator(
    * The comparison of a record with the recorded ones on one page.
    *
    * @param lastNumber the highest number that the comparison covers
+   * @param evidence the last piece whose first record is a recorded one can have an inclusion
    * @param isRecorded whether a block holds the same message of the voter
    */
   public record PageComparison(long lastNumber, List<Evidence> evidence, boolean isRecorded) {}
@@ -40,12 +42,15 @@ public record RecordComparator(
   /** Compares {@code held} on the page of {@code number}. Requires that a block has opened it. */
   public PageComparison compareWithPage(EpochRecord held, long number) {
     RangeRecord record = held.record();
-    if (findHeader(record.anchor()).isEmpty()) {
+    BlockHeader anchorHeader = findHeader(record.anchor()).orElse(null);
+    if (anchorHeader == null) {
       return new PageComparison(RangeChoices.MAX_NUMBER, List.of(), false);
     }
     PageHistory page = ledger.getPageHistory(number);
     List<Evidence> evidence = new ArrayList<>();
     boolean isRecorded = false;
+    int provableIndex = -1;
+    Block provableBlock = null;
     for (long height : page.heights()) {
       Block block = getBlock(height);
       Snapshot snapshot = ledger.findEpoch(block.header().epoch()).orElseThrow().snapshot();
@@ -54,10 +59,24 @@ public record RecordComparator(
           snapshot.epoch() <= epoch.number() ? block.listRecords() : List.<RangeRecord>of()) {
         if (Ints.contains(recorded.attestation().listNodeIndexes(snapshot), nodeIndex)) {
           isRecorded |= recorded.hasMessageOf(record);
-          createEvidence(new EpochRecord(snapshot.epoch(), recorded), held)
-              .ifPresent(evidence::add);
+          Optional<Evidence> pair =
+              createEvidence(new EpochRecord(snapshot.epoch(), recorded), held);
+          pair.ifPresent(evidence::add);
+          if (pair.isPresent() && height <= record.anchor().height()) {
+            provableIndex = evidence.size() - 1;
+            provableBlock = block;
+          }
         }
       }
+    }
+    // One offense suffices, and each proof hashes a whole block.
+    if (provableBlock != null && epoch.rulesVersion() >= RulesVersion.FIFTH) {
+      Evidence.OfRecords pair = (Evidence.OfRecords) evidence.get(provableIndex);
+      evidence.set(
+          provableIndex,
+          pair.withInclusion(
+              RecordEvidence.proveInclusion(
+                  provableBlock, pair.first().record(), anchorHeader, headerLog)));
     }
     return new PageComparison(page.lastNumber(), evidence, isRecorded);
   }

@@ -197,6 +197,11 @@ public final class PageEditor implements PageView {
     return count;
   }
 
+  /** Returns whether a proposal is open although its deadline has passed. */
+  public boolean hasOverdueProposal() {
+    return hasOpenProposals() && layout.computeFirstDeadlineMs(status.open()) < timestampMs;
+  }
+
   public boolean isWithdrawn(int position) {
     return status.withdrawn().get(position);
   }

@@ -217,7 +217,7 @@ public final class PageEdits {
     overlay.insertRow(EngineKeys.PAGE_DEADLINES.createKey(lastNumber), layout.encode());
     overlay.insertRow(EngineKeys.OPEN_PAGE.createKey(lastNumber), EngineKeys.createMarker());
     overlay.insertRow(createExpiryKey(layout, open), EngineKeys.createMarker());
-    usage.updateBatch(terms, new BitSet(), open);
+    usage.updatePage(layout.firstNumber(), terms, new BitSet(), open);
     return status;
   }
 
@@ -252,6 +252,17 @@ public final class PageEdits {
     overlay.updateRow(EngineKeys.HOT_PAGES.createKey(), nextHotPages.encode());
   }
 
+  /**
+   * From now on, the proposals below {@code endNumber} do not count for these members. Requires
+   * {@link #writeRows}.
+   */
+  public void resetMemberUsage(Overlay overlay, Set<String> memberIds, long endNumber) {
+    for (String memberId : memberIds) {
+      overlay.insertRow(StateKeys.forMemberFirstNumber(memberId), Longs.toByteArray(endNumber));
+    }
+    usage.resetMembers(memberIds, endNumber);
+  }
+
   private HotPages.Item createHotItem(PageLayout layout) {
     return new HotPages.Item(
         height, timestampMs, layout.getLoad(parent.epoch.snapshot().nodeCount()));
@@ -268,7 +279,7 @@ public final class PageEdits {
     if (open.equals(previous)) {
       return;
     }
-    usage.updateBatch(editor.batch().getTerms(), previous, open);
+    usage.updatePage(layout.firstNumber(), editor.batch().getTerms(), previous, open);
     byte[] previousKey = createExpiryKey(layout, previous);
     if (open.isEmpty()) {
       overlay.deleteRow(previousKey);

@@ -10,6 +10,7 @@ import coop.cirrane.ledger.quota.OpenUsage;
 import coop.cirrane.ledger.state.Overlay;
 import coop.cirrane.ledger.state.StateContext;
 import coop.cirrane.ledger.table.EngineKeys;
+import coop.cirrane.ledger.table.StateKeys;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -79,11 +80,18 @@ public final class PageTable {
       TallyReplay.restoreTallies(context, requireNonNull(tipHeader), hotPages, pages);
     }
     PageTable table =
-        new PageTable(context, overlay, epoch, hotPages, cache, OpenUsage.createEmpty());
+        new PageTable(
+            context,
+            overlay,
+            epoch,
+            hotPages,
+            cache,
+            OpenUsage.createEmpty(StateKeys.readMemberFirstNumbers(overlay)));
     OpenUsage.Editor usage = new OpenUsage.Editor(table.usage);
     for (long lastNumber : table.listOpenLastNumbers(0, Long.MAX_VALUE, Integer.MAX_VALUE)) {
       Page page = requireNonNull(table.findVersion(lastNumber));
-      usage.updateBatch(page.contents.getTerms(), new BitSet(), page.status.open());
+      usage.updatePage(
+          page.layout.firstNumber(), page.contents.getTerms(), new BitSet(), page.status.open());
     }
     return new PageTable(context, overlay, epoch, hotPages, cache, usage.build());
   }

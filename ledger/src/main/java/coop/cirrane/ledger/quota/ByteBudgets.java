@@ -121,6 +121,17 @@ public final class ByteBudgets implements Encodable {
     isModified = true;
   }
 
+  /** Makes the member's bucket full. */
+  public void removeBucket(String memberId) {
+    isModified |= bucketsByMember.remove(memberId) != null;
+  }
+
+  /** Stores what each bucket has earned under {@code quotas}, before another rate applies. */
+  public void refillBuckets(Quotas quotas, long timeMs) {
+    bucketsByMember.replaceAll((_, bucket) -> bucket.refill(quotas, timeMs));
+    isModified |= !bucketsByMember.isEmpty();
+  }
+
   public boolean isModified() {
     return isModified;
   }

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,9 @@ public final class OpenUsage {
 
   /** The type under which proposals that change several types count. It is not an identifier. */
   public static final String MIXED_TYPE = "(mixed)";
+
+  /** The member under which the proposals of an ID's earlier holders count. */
+  private static final String PREDECESSOR = "(predecessor)";
 
   private static final int SPARE_SCOPE_COUNT = 16;
   private static final int ENCLOSING_SCOPE_COUNT = 4;
@@ -73,11 +77,16 @@ public final class OpenUsage {
   private final int[] proposalCounts;
   private final int[] batchCounts;
 
+  /** By member, the proposal number below which a proposal with its ID is a predecessor's. */
+  private final Map<String, Long> firstNumbersByMember;
+
   private OpenUsage(
       Map<Scope, int[]> indexesByScope,
       Map<BatchTerms, int[]> indexesByTerms,
       int[] proposalCounts,
-      int[] batchCounts) {
+      int[] batchCounts,
+      Map<String, Long> firstNumbersByMember) {
+    this.firstNumbersByMember = firstNumbersByMember;
     this.indexesByScope = indexesByScope;
     this.indexesByTerms = indexesByTerms;
     this.proposalCounts = proposalCounts;
@@ -85,11 +94,17 @@ public final class OpenUsage {
   }
 
   public static OpenUsage createEmpty() {
+    return createEmpty(Map.of());
+  }
+
+  /** {@code firstNumbersByMember} has the results of all earlier {@link Editor#resetMembers}. */
+  public static OpenUsage createEmpty(Map<String, Long> firstNumbersByMember) {
     return new OpenUsage(
         new HashMap<>(Map.of(Scope.ALL, new int[] {0})),
         new WeakHashMap<>(),
         new int[1],
-        new int[1]);
+        new int[1],
+        firstNumbersByMember);
   }
 
   /** Thread-safe. */
@@ -140,6 +155,10 @@ public final class OpenUsage {
     private final OpenUsage base;
     private int[] proposalCounts;
     private int[] batchCounts;
+    private Map<String, Long> firstNumbersByMember;
+
+    /** The highest value of {@link #firstNumbersByMember}, or 0. */
+    private long maxFirstNumber;
 
     /** By scope, the open proposals of one batch before and after its change. */
     private int[] scratch = {};
@@ -148,11 +167,22 @@ public final class OpenUsage {
       this.base = base;
       proposalCounts = base.proposalCounts;
       batchCounts = base.batchCounts;
+      firstNumbersByMember = base.firstNumbersByMember;
+      maxFirstNumber = firstNumbersByMember.values().stream().max(Long::compare).orElse(0L);
     }
 
     /** Counts a change of the open positions of one batch. */
     public void updateBatch(BatchTerms terms, BitSet previousPositions, BitSet positions) {
+      updatePage(Long.MAX_VALUE, terms, previousPositions, positions);
+    }
+
+    /** Like {@link #updateBatch}, for the proposals from {@code firstNumber} on. */
+    public void updatePage(
+        long firstNumber, BatchTerms terms, BitSet previousPositions, BitSet positions) {
       int[] indexes = base.indexesByTerms.computeIfAbsent(terms, base::listIndexes);
+      if (firstNumber < maxFirstNumber) {
+        indexes = replacePredecessors(firstNumber, terms, indexes.clone());
+      }
       if (positions.isEmpty()) {
         base.indexesByTerms.remove(terms);
       }
@@ -165,6 +195,46 @@ public final class OpenUsage {
             Integer.signum(scratch[2 * index + 1]) - Integer.signum(scratch[2 * index]);
         scratch[2 * index] = 0;
         scratch[2 * index + 1] = 0;
+      }
+    }
+
+    private int[] replacePredecessors(long firstNumber, BatchTerms terms, int[] indexes) {
+      for (int category = 0; category < terms.getCategories().size(); category++) {
+        Scope scope = Scope.of(terms.getCategories().get(category));
+        if (firstNumber < firstNumbersByMember.getOrDefault(scope.memberId(), 0L)) {
+          System.arraycopy(
+              base.getIndexes(new Scope(PREDECESSOR, scope.type())),
+              0,
+              indexes,
+              ENCLOSING_SCOPE_COUNT * category,
+              ENCLOSING_SCOPE_COUNT);
+        }
+      }
+      return indexes;
+    }
+
+    /**
+     * Stops counting the open proposals of {@code memberIds} for them. They stay in the totals, and
+     * must all be below {@code endNumber}.
+     */
+    public void resetMembers(Set<String> memberIds, long endNumber) {
+      if (memberIds.isEmpty()) {
+        return;
+      }
+      Map<String, Long> numbers = new HashMap<>(firstNumbersByMember);
+      memberIds.forEach(memberId -> numbers.put(memberId, endNumber));
+      firstNumbersByMember = numbers;
+      maxFirstNumber = endNumber;
+      for (Scope scope : List.copyOf(base.indexesByScope.keySet())) {
+        if (memberIds.contains(scope.memberId())) {
+          int index = base.getIndex(scope);
+          int[] targets = base.getIndexes(new Scope(PREDECESSOR, scope.type()));
+          ensureCapacity(base.indexesByScope.size());
+          proposalCounts[targets[0]] += proposalCounts[index];
+          batchCounts[targets[0]] += batchCounts[index];
+          proposalCounts[index] = 0;
+          batchCounts[index] = 0;
+        }
       }
     }
 
@@ -192,7 +262,12 @@ public final class OpenUsage {
     }
 
     public OpenUsage build() {
-      return new OpenUsage(base.indexesByScope, base.indexesByTerms, proposalCounts, batchCounts);
+      return new OpenUsage(
+          base.indexesByScope,
+          base.indexesByTerms,
+          proposalCounts,
+          batchCounts,
+          firstNumbersByMember);
     }
   }
 }

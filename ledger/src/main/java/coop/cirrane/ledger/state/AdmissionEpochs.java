@@ -1,7 +1,9 @@
 package coop.cirrane.ledger.state;
 
 import coop.cirrane.core.epoch.Epoch;
+import coop.cirrane.core.epoch.MemberInfo;
 import coop.cirrane.core.epoch.RulesVersion;
+import coop.cirrane.core.epoch.SnapshotChange;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.ledger.governance.PendingChanges;
 import coop.cirrane.ledger.governance.Subject;
@@ -9,6 +11,8 @@ import coop.cirrane.ledger.table.StateKeys;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 
@@ -52,6 +56,18 @@ public record AdmissionEpochs(Overlay overlay, Epoch epoch) {
                 (subject.isMember() ? "member_id " : "node_id ")
                     + subject.id()
                     + " was added after the proposal was opened");
+  }
+
+  /** Returns the IDs of the members that {@code edits}, which passed in this epoch, admit. */
+  public Set<String> listAddedMembers(List<SnapshotChange> edits) {
+    Set<String> memberIds = new TreeSet<>();
+    for (SnapshotChange edit : edits) {
+      if (edit instanceof SnapshotChange.PutMember(MemberInfo member)
+          && isAddedSince(new Subject(member.memberId(), true, false), epoch.number())) {
+        memberIds.add(member.memberId());
+      }
+    }
+    return memberIds;
   }
 
   boolean isAddedSince(Subject subject, long openingEpoch) {

@@ -8,6 +8,7 @@ import coop.cirrane.core.codec.ByteReader;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.Quotas;
+import coop.cirrane.core.epoch.Snapshot;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.ledger.LedgerLimits;
 import coop.cirrane.ledger.Rejection;
@@ -21,6 +22,7 @@ import coop.cirrane.ledger.v1.Version1Rules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 
 /** Applies the quotas to the inputs of one child of a state. */
@@ -105,6 +107,18 @@ public final class Admissions {
       budgets.charge(getQuotas(), memberId, timestampMs, byteCount);
     }
     return isAllowed;
+  }
+
+  /**
+   * Writes the budgets for {@code next}. Requires the overlay of a boundary, which charges nothing.
+   */
+  public void closeEpoch(
+      Overlay overlay, Snapshot next, Set<String> addedMemberIds, long timestampMs) {
+    addedMemberIds.forEach(budgets::removeBucket);
+    if (!next.charter().orElseThrow().quotas().equals(getQuotas())) {
+      budgets.refillBuckets(getQuotas(), timestampMs);
+    }
+    writeRows(overlay, timestampMs);
   }
 
   public void writeRows(Overlay overlay, long timestampMs) {

@@ -8,6 +8,7 @@ import coop.cirrane.core.evidence.OffenseKind;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 
@@ -105,6 +106,32 @@ public final class StateKeys {
 
   public static byte[] forMemberAdmission(String memberId) {
     return startKey(MEMBER_ADMISSION, memberId).toBytes();
+  }
+
+  /**
+   * From rules version 5 on, holds the first proposal number after a member's admission. The key of
+   * the empty ID is the prefix of these keys, and is below that of any other admission.
+   */
+  public static byte[] forMemberFirstNumber(String memberId) {
+    return startKey(MEMBER_ADMISSION, "")
+        .writeFixed(memberId.getBytes(StandardCharsets.US_ASCII))
+        .toBytes();
+  }
+
+  /** Returns the rows of {@link #forMemberFirstNumber}, by member ID. */
+  public static Map<String, Long> readMemberFirstNumbers(StateReader rows) {
+    Map<String, Long> numbersByMember = new HashMap<>();
+    byte[] prefix = forMemberFirstNumber("");
+    rows.scanState(
+        prefix,
+        new byte[] {MEMBER_ADMISSION, 1},
+        (key, row) -> {
+          numbersByMember.put(
+              new String(key, prefix.length, key.length - prefix.length, StandardCharsets.US_ASCII),
+              ByteBuffer.wrap(row).getLong());
+          return true;
+        });
+    return numbersByMember;
   }
 
   public static byte[] forBudgets() {

@@ -29,6 +29,9 @@ public final class Editor {
   private final NavigableMap<byte[], KeyEdit> edits = new TreeMap<>(Arrays::compareUnsigned);
   private boolean isBuilt;
 
+  /** See {@link #takeRewrittenVersionCount}. */
+  private int rewrittenVersionCount;
+
   /** Callers ask about a key just before they write it. */
   private @Nullable KeyEdit lastEdit;
 
@@ -46,8 +49,13 @@ public final class Editor {
 
   /** Returns why {@link #put} is forbidden, if it is. The text is part of the ledger's rules. */
   public Optional<String> checkPut(String type, ByteBuffer key, OptionalLong effectiveMs) {
-    return effectiveMs.orElse(timestampMs) > timestampMs
-            && getEdit(type, key).isScheduleFull(effectiveMs.getAsLong(), timestampMs)
+    if (effectiveMs.orElse(timestampMs) <= timestampMs) {
+      return Optional.empty();
+    }
+    KeyEdit edit = getEdit(type, key);
+    boolean isFull = edit.isScheduleFull(effectiveMs.getAsLong(), timestampMs);
+    rewrittenVersionCount += edit.takeRewrittenVersionCount();
+    return isFull
         ? Optional.of(
             "a key already has " + ValueMap.MAX_SCHEDULED_VERSIONS + " scheduled versions")
         : Optional.empty();
@@ -69,6 +77,17 @@ public final class Editor {
             effectiveMs,
             Digest.hash(bytes)),
         bytes);
+    rewrittenVersionCount += edit.takeRewrittenVersionCount();
+  }
+
+  /**
+   * Returns the stored earlier versions of the keys from which a checked or added write removes a
+   * version, since the last call. Each key counts once. The result is part of the ledger's rules.
+   */
+  public int takeRewrittenVersionCount() {
+    int count = rewrittenVersionCount;
+    rewrittenVersionCount = 0;
+    return count;
   }
 
   /** Adds a key that the map lacks, from its row of rules versions 1 to 3. */

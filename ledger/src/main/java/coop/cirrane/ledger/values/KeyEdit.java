@@ -40,6 +40,8 @@ final class KeyEdit {
   /** Whether the whole stored schedule must be read and hashed again. */
   private boolean needsRewrite;
 
+  private boolean isRewriteCounted;
+
   /** The starts after the block's time, ascending. Null until the key may be at its limit. */
   private long @Nullable [] scheduledStartsMs;
 
@@ -120,6 +122,15 @@ final class KeyEdit {
         ValueSchedule.isCancelled(lastStartMs, startMs)
             || getBounds().secondStartMs() <= timestampMs;
     return !needsRewrite;
+  }
+
+  /** Returns the stored earlier versions at the first call after they need a rewrite, or else 0. */
+  int takeRewrittenVersionCount() {
+    if (!needsRewrite || isRewriteCounted) {
+      return 0;
+    }
+    isRewriteCounted = true;
+    return getBounds().earlierCount();
   }
 
   private static int countRetained(long[] startsMs, long startMs) {

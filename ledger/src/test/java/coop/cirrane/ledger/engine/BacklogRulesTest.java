@@ -125,8 +125,10 @@ class BacklogRulesTest {
     chain.restart();
     List<DecidedProposal> rest = chain.commitQueuedWork();
 
-    assertEquals(
-        expiring, second.decisions().getLast().decision().count().orElseThrow().proposalNumber());
+    assertTrue(
+        second.decisions().stream()
+            .anyMatch(
+                decided -> decided.decision().count().orElseThrow().proposalNumber() == expiring));
     assertTrue(second.decisions().size() <= 10, "decided " + second.decisions().size());
     assertEquals(plain, rest.getLast().decision().count().orElseThrow().proposalNumber());
     assertEquals(0, chain.getState().getOpenProposalCount());

@@ -17,6 +17,7 @@ import coop.cirrane.core.codec.DecodingException;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.epoch.Epoch;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.UnsupportedRulesException;
 import coop.cirrane.core.evidence.Evidence;
 import coop.cirrane.core.evidence.SignedClaim;
@@ -257,7 +258,9 @@ class BlockValidityTest {
   void aLaterRulesVersionStopsTheEngine() {
     chain.applyGovernance(
         chain.createProposal(
-            ProposalType.CHARTER_CHANGE, "rules_version", "{\"rules_version\":5}"));
+            ProposalType.CHARTER_CHANGE,
+            "rules_version",
+            "{\"rules_version\":%s}".formatted(RulesVersion.LATEST + 1)));
     chain.restart();
 
     assertFalse(chain.getState().isSupported());

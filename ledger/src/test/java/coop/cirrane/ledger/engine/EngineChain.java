@@ -54,8 +54,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Builds and finalizes a validly signed chain of rules version 4, without consensus. A follower
- * with its own store decodes, verifies and executes each block again.
+ * Builds and finalizes a validly signed chain of rules version 4 or 5, without consensus. A
+ * follower with its own store decodes, verifies and executes each block again.
  */
 public final class EngineChain {
   private final TestNetwork network;
@@ -90,15 +90,19 @@ public final class EngineChain {
   }
 
   public static EngineChain createFenced(TestNetwork network) {
+    return createFenced(network, RulesVersion.LATEST);
+  }
+
+  public static EngineChain createFenced(TestNetwork network, int rulesVersion) {
     EngineChain chain =
-        new EngineChain(network.withRulesVersion(RulesVersion.FOURTH), new InMemoryLedgerStore());
+        new EngineChain(network.withRulesVersion(rulesVersion), new InMemoryLedgerStore());
     chain.commitFences(chain.listNodeIndexes());
     return chain;
   }
 
   private LedgerEngine createEngine(InMemoryLedgerStore target) {
     return new LedgerEngine(
-        new StateContext(network.genesis(), network.scheme(), target, RulesVersion.FOURTH),
+        new StateContext(network.genesis(), network.scheme(), target, RulesVersion.LATEST),
         workLimits);
   }
 

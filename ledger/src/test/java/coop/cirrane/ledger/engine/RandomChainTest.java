@@ -12,6 +12,7 @@ import coop.cirrane.core.entry.Outcome;
 import coop.cirrane.core.epoch.ProposalType;
 import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.epoch.Snapshot;
+import coop.cirrane.core.proposal.Proposal;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.core.proposal.Withdrawal;
 import coop.cirrane.core.range.Anchor;
@@ -42,8 +43,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Compares the engine with {@link ReferenceRules} on random inputs. The leader restarts, executes
@@ -59,25 +61,35 @@ class RandomChainTest {
   private int keyCount;
   private int backlogCount;
 
-  @ParameterizedTest(name = "seed={0}")
-  @ValueSource(longs = {1, 2, 3, 4})
-  void decidesEachProposalAtOnce(long seed) throws InvalidBlockException {
-    runChain(seed, WorkLimits.RULES);
+  @ParameterizedTest(name = "seed={0} rulesVersion={1}")
+  @CsvSource({"1, 4", "2, 4", "3, 4", "4, 4", "1, 5", "4, 5"})
+  void decidesEachProposalAtOnce(long seed, int rulesVersion) throws InvalidBlockException {
+    runChain(seed, rulesVersion, WorkLimits.RULES);
     assertEquals(0, backlogCount);
   }
 
-  @ParameterizedTest(name = "seed={0}")
-  @ValueSource(longs = {5, 6, 7, 8, 9, 10})
-  void aBacklogChangesAndLosesNoOutcome(long seed) throws InvalidBlockException {
-    runChain(seed, new WorkLimits(17, 60, 40, 40));
+  @ParameterizedTest(name = "seed={0} rulesVersion={1}")
+  @CsvSource({"6, 4", "7, 4", "8, 4", "9, 4", "10, 4", "5, 5", "6, 5", "7, 5", "8, 5"})
+  void aBacklogChangesAndLosesNoOutcome(long seed, int rulesVersion) throws InvalidBlockException {
+    runChain(seed, rulesVersion, new WorkLimits(17, 60, 40, 40));
     assertTrue(backlogCount > 50, "blocks with a backlog: " + backlogCount);
   }
 
-  private void runChain(long seed, WorkLimits workLimits) throws InvalidBlockException {
+  /** Release 0.4.0 computed this hash, which covers each entry and state of the chain. */
+  @Test
+  void aBacklogUnderRulesVersion4HasTheReleasedHash() throws InvalidBlockException {
+    aBacklogChangesAndLosesNoOutcome(5, RulesVersion.FOURTH);
+    assertEquals(
+        "8c3a8d31e3d1d90e743966c3e299c015c02710fd5848b67b560ecbc7c1cf35e9",
+        chain.getState().blockHash().toHex());
+  }
+
+  private void runChain(long seed, int rulesVersion, WorkLimits workLimits)
+      throws InvalidBlockException {
     random = new Random(seed);
     TestNetwork network =
         TestNetwork.createModelled(random.ints(seed % 4 == 0 ? 40 : 7, 10, 20).toArray())
-            .withRulesVersion(RulesVersion.FOURTH);
+            .withRulesVersion(rulesVersion);
     chain = new EngineChain(network, new InMemoryLedgerStore(TINY_LIMITS), workLimits);
     reference = new ReferenceRules(chain.getState().epoch());
     Set<Object> seen = new HashSet<>();
@@ -138,7 +150,7 @@ class RandomChainTest {
       LedgerEngine engine =
           new LedgerEngine(
               new StateContext(
-                  chain.network().genesis(), chain.network().scheme(), store, RulesVersion.FOURTH),
+                  chain.network().genesis(), chain.network().scheme(), store, RulesVersion.LATEST),
               workLimits);
       Deque<BlockOutcome> pending = new ArrayDeque<>();
       EngineState state = engine.getFinalizedState();
@@ -266,10 +278,13 @@ class RandomChainTest {
           chain
               .network()
               .createProposal(
+                  TestNetwork.getMemberId(
+                      snapshot.rulesVersion() < RulesVersion.FIFTH ? 0 : random.nextInt(3)),
                   random.nextBoolean() ? ProposalType.DISPATCH_RULE : TestNetwork.CHARTER_TYPE,
                   "key-" + random.nextInt(50),
                   "1",
-                  chain.getTimeMs() + random.nextInt(random.nextBoolean() ? 3_000 : 25_000));
+                  chain.getTimeMs() + random.nextInt(random.nextBoolean() ? 3_000 : 25_000),
+                  Proposal.ANY_VERSION);
     };
   }
 

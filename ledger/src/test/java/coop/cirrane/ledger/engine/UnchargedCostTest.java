@@ -26,73 +26,32 @@ import org.junit.jupiter.api.Test;
 /** Costs that exceed their targets. Each test passes while its issue exists. */
 class UnchargedCostTest {
   private static final String TYPE = ProposalType.DISPATCH_RULE;
-  private static final long DAY_MS = 86_400_000;
-
-  /** The main queue has the work for about 30 scheduled changes per block. */
-  private static EngineChain createChain() {
-    EngineChain chain =
-        new EngineChain(
-            TestNetwork.createModelled(25, 25, 25, 25).withRulesVersion(RulesVersion.FOURTH),
-            new InMemoryLedgerStore(),
-            new WorkLimits(4_096, 240, 8_192, 4_096));
-    chain.commitFences(chain.listNodeIndexes());
-    return chain;
-  }
 
   private static EngineChain createLargeChain() {
     return EngineChain.createFenced(IntStream.generate(() -> 1).limit(600).toArray());
   }
 
-  /** Returns the block that records the votes on versions of {@code key} for the given days. */
-  private static BlockOutcome approveVersions(
-      EngineChain chain, String key, int firstDay, int dayCount) {
-    chain.advanceTime(100);
-    long timeMs = chain.getTimeMs();
-    long firstNumber =
-        chain.openProposals(
-            IntStream.range(firstDay, firstDay + dayCount)
-                .mapToObj(
-                    day ->
-                        chain
-                            .network()
-                            .createProposal(
-                                List.of(new KeyChange(TYPE, key, "1")),
-                                "",
-                                OptionalLong.of(timeMs + day * DAY_MS),
-                                timeMs + 60_000))
-                .toArray(SignedProposal[]::new));
-    return chain.vote(firstNumber, "y".repeat(dayCount), 0, 1, 2);
-  }
-
-  /** Expected: fewer writes to the long schedule, each of which takes about 40 times as long. */
+  /** Expected: a block hashes a bounded number of versions. 2,048 such keys take about 0.5 s. */
   @Test
-  void knownIssueABlockTakesAsManyWritesToALongScheduleAsToAShortOne() {
-    EngineChain chain = createChain();
-    var _ = approveVersions(chain, "long", 1, 300);
-    chain.commitQueuedWork();
-    int shortCount = approveVersions(chain, "short", 1, 60).decisions().size();
-    chain.commitQueuedWork();
-
-    assertTrue(shortCount < 60);
-    assertEquals(shortCount, approveVersions(chain, "long", 301, 60).decisions().size());
-  }
-
-  /** Expected: the other member's proposal is decided within a few blocks. */
-  @Test
-  void knownIssueAnApprovedProposalWaitsForAnotherMembersWholeBacklog() {
-    EngineChain chain = createChain();
-    var _ = approveVersions(chain, "backlog", 1, 300);
-    SignedProposal other =
-        chain
-            .network()
-            .createProposal(
-                TestNetwork.getMemberId(1), TYPE, "other", "1", chain.getTimeMs() + 60_000, -1);
-    chain.advanceTime(100);
-    chain.vote(chain.openProposals(other), "y", 0, 1, 2);
-
-    var decisions = chain.commitQueuedWork();
-    assertTrue(decisions.size() > 150);
-    assertEquals(other.id(), decisions.getLast().decision().proposalId());
+  void knownIssueOneProposalRewritesAnyNumberOfLongSchedulesInOneBlock() {
+    EngineChain chain =
+        new EngineChain(
+            TestNetwork.createModelled(25, 25, 25, 25).withRulesVersion(RulesVersion.LATEST),
+            new InMemoryLedgerStore(),
+            new WorkLimits(4_096, 240, 8_192, 4_096));
+    chain.commitFences(chain.listNodeIndexes());
+    List<KeyChange> changes =
+        IntStream.range(0, 100).mapToObj(key -> new KeyChange(TYPE, "k" + key, "1")).toList();
+    BlockOutcome outcome = null;
+    for (int index = 0; index <= 100; index++) {
+      chain.advanceTime(100);
+      OptionalLong effectiveMs = OptionalLong.of(Integer.MAX_VALUE * 1_000L + Math.min(index, 99));
+      SignedProposal table =
+          chain.network().createProposal(changes, "", effectiveMs, chain.getTimeMs() + 60_000);
+      chain.commitQueuedWork();
+      outcome = chain.vote(chain.openProposals(table), "y", 0, 1, 2);
+    }
+    assertEquals(101, outcome.state().findValue(TYPE, "k99").orElseThrow().version());
   }
 
   /** Expected: the tokens of the 5 s margin cover a ballot on every page that can be open. */

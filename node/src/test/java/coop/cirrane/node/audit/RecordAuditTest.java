@@ -66,7 +66,7 @@ class RecordAuditTest {
     try (ScratchLedgerStore store = new ScratchLedgerStore();
         Auditor auditor =
             Auditor.createInto(
-                new StateMachine(network.genesis(), network.scheme(), store, RulesVersion.FOURTH),
+                new StateMachine(network.genesis(), network.scheme(), store, RulesVersion.LATEST),
                 network.scheme(),
                 (_, _) -> {})) {
       auditor.addDirectory(backup);

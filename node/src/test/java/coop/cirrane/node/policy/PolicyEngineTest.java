@@ -124,7 +124,8 @@ class PolicyEngineTest {
         fixture.commitProposal(new KeyChange(PolicyFixture.TYPE, "key", "1"), upgrade);
     assertEquals(Map.of(), fixture.ballots);
     assertEquals(
-        "would be yes, but this software does not implement rules_version 5",
+        "would be yes, but this software does not implement rules_version "
+            + (RulesVersion.LATEST + 1),
         fixture.listAwaiting().getLast().path("reason").asText());
     assertEquals(Result.UNSUPPORTED_RULES_VERSION, fixture.castVote(single, Choice.YES));
     assertEquals(Result.UNSUPPORTED_RULES_VERSION, fixture.castVote(atomic, Choice.YES));
@@ -199,7 +200,7 @@ class PolicyEngineTest {
         new KeyChange(ProposalType.WEIGHT_CHANGE, "unknown", "11"),
         new KeyChange(charter, charter, "{\"threshold_percent\": 95}"),
         new KeyChange(charter, "quotas", "{\"budget_bytes\": 2000000}"),
-        createRulesVersionChange(4));
+        createRulesVersionChange(5));
     // The change of one threshold raises that of the charter. Neither has met a boundary yet.
     fixture.approveProposals(
         fixture.createProposal(
@@ -212,7 +213,7 @@ class PolicyEngineTest {
             "null",
             "{\"threshold_percent\":85}",
             "{\"budget_bytes\":3000000,\"refill_bytes_per_day\":268435456}",
-            "{\"rules_version\":4}"),
+            "{\"rules_version\":5}"),
         ballot.findValuesAsText("current_value"));
     assertEquals(List.of("0", "0", "0", "1", "0"), ballot.findValuesAsText("current_version"));
   }

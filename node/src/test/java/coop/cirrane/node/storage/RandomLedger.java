@@ -157,7 +157,7 @@ public final class RandomLedger {
   }
 
   private static StateMachine createMachine(TestNetwork network, LedgerStore store) {
-    return new StateMachine(network.genesis(), network.scheme(), store, RulesVersion.FOURTH);
+    return new StateMachine(network.genesis(), network.scheme(), store, RulesVersion.LATEST);
   }
 
   public EngineChain getChain() {

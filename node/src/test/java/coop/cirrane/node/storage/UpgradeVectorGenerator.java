@@ -121,7 +121,7 @@ final class UpgradeVectorGenerator {
     addReusedIdCase();
     addChoiceConflicts();
 
-    changeCharter("rules_version", "{\"rules_version\":5}");
+    changeCharter("rules_version", "{\"rules_version\":127}");
     addFile("later-version.json", signHeadOfNextEpoch(getEpochChain()));
   }
 

@@ -25,8 +25,9 @@ public final class ClusterOptions {
 
   /**
    * It enters the ledger ID, so it is part of the seed from which a scripted test has its leaders.
+   * {@code -Dcirrane.rulesVersion=5} changes the default.
    */
-  int rulesVersion = RulesVersion.LATEST;
+  int rulesVersion = Integer.getInteger("cirrane.rulesVersion", RulesVersion.FOURTH);
 
   boolean hasCancellingKeys;
   Optional<Consumer<String>> traceSink = Optional.empty();

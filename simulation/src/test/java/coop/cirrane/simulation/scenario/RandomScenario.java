@@ -277,7 +277,7 @@ public final class RandomScenario {
         cluster.getActiveNodes().stream()
             .mapToLong(node -> epoch.snapshot().getWeight(epoch.snapshot().indexOf(node.getId())))
             .sum();
-    if (epoch.rulesVersion() == RulesVersion.LATEST
+    if (epoch.rulesVersion() == RulesVersion.FOURTH
         || honestWeight >= UpgradeConsent.getRequiredWeight(epoch)) {
       return;
     }
@@ -299,7 +299,7 @@ public final class RandomScenario {
                 .forEach(
                     node -> node.execute(replica -> replica.onMessage(sender.getId(), consent)));
           }
-          return current.rulesVersion() == RulesVersion.LATEST;
+          return current.rulesVersion() == RulesVersion.FOURTH;
         });
     byzantineNodes.forEach(SimulatedNode::start);
   }
