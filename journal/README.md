@@ -44,6 +44,7 @@ They are in reading order.
 | [record-pacing](record-pacing.md) | Nodes share the rate of deferred records by the square roots of their weights. |
 | [ballots-during-a-replay](ballots-during-a-replay.md) | A lagging node votes on the proposals that stay open. |
 | [rules-versions](rules-versions.md) | The snapshot holds the rules version, so earlier history stays valid. |
+| [rules-version-5](rules-version-5.md) | Four bugs need new rules of execution, and no proof changes its form. |
 | [one-ballot-path](one-ballot-path.md) | Under an earlier rules version, a node builds only the upgrade or empty blocks. |
 | [atomic-proposals](atomic-proposals.md) | One proposal can hold several changes, and a plain one keeps its encoding. |
 | [quotas](quotas.md) | Each member and type has a reserve of open proposals that no one else can use. |
@@ -264,7 +265,7 @@ Most of these describe a bug and its fix. Those on sheets, ballot sets, late rec
   [certificate-hides-double-vote](certificate-hides-double-vote.md), [expired-votes](expired-votes.md), [idle-cluster-forwards-votes](idle-cluster-forwards-votes.md),
   [idle-split-votes](idle-split-votes.md), [idle-window-hides-double-vote](idle-window-hides-double-vote.md), [ignored-offender](ignored-offender.md),
   [many-offenders](many-offenders.md), [nullify-backlog-hides-offense](nullify-backlog-hides-offense.md), [old-epoch-votes-circulate](old-epoch-votes-circulate.md),
-  [open-bugs-of-evidence-and-keys](open-bugs-of-evidence-and-keys.md), [replaced-connection-loses-vote](replaced-connection-loses-vote.md),
+  [fence-excuses-double-vote](fence-excuses-double-vote.md), [open-bugs-of-evidence-and-keys](open-bugs-of-evidence-and-keys.md), [replaced-connection-loses-vote](replaced-connection-loses-vote.md),
   [signatures-that-missed-the-detector](signatures-that-missed-the-detector.md), [unreached-proposals-never-meet](unreached-proposals-never-meet.md),
   [unreached-window-votes](unreached-window-votes.md)
 - **Ballots:** [chain-conflict-lost-in-crash](chain-conflict-lost-in-crash.md), [changed-choice-offense](changed-choice-offense.md),

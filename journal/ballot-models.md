@@ -53,7 +53,9 @@ record can no longer count, and a fence lies between the anchors, so the pair is
 | --- | --- |
 | An offense if the tally holds the first record's choice | Wrong. An honest node signs yes (lost), is wiped, signs no (lost), is wiped, and signs yes (counted). `FAULT_TALLY_STANDS_FOR_INCLUSION` accuses it. |
 | An offense if the evidence proves that a block at or below the second anchor included the first record | Correct: both `INCLUSION_PROOF` cases pass. It adds a header, a body part and a path to the evidence. |
-| State it as a limit (chosen) | The second choice never counts, and the pair is still entered. Two `LIMIT_` cases pin it. |
+| State it as a limit (chosen for version 4) | The second choice never counts, and the pair is still entered. Two `LIMIT_` cases pin it. |
+
+Rules version 5 [adds the proof](fence-excuses-double-vote.md).
 
 ## Wrong guesses
 

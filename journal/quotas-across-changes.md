@@ -1,25 +1,30 @@
-# Quotas ignore a member's succession and a change of the rate
+# Quotas ignored a member's succession and a change of the rate
 
-A model-run test of the core found both on real nodes. Both are open, because each fix changes which blocks are valid.
+A model-run test of the core found both on real nodes. No node can repair either alone, since a block that admits such a proposal is invalid for the others. [Rules version 5](rules-version-5.md) fixes them.
 
-## A new member with a reused ID inherits its predecessor's use
+## A new member with a reused ID inherited its predecessor's use
 
 A member opened 200,000 proposals with deadlines of 29 days, and was removed. A new member with the same ID and another key got 429 for its first proposal, and could not withdraw the old ones.
-It was also charged the predecessor's 116 MB. `OpenUsage` and `ByteBudgets` count by ID alone. Until it is fixed, give a new member a new ID.
+It was also charged the predecessor's 116 MB. `OpenUsage` and `ByteBudgets` counted by ID alone.
 
-| Option for the next rules version | Remark |
+| Option | Verdict |
 | --- | --- |
-| Count by ID and admission epoch | A page's terms hold only the ID, but its opening epoch tells a predecessor's proposals apart. They stay in the totals per type and in all. |
-| `add_member` is superseded while its ID has open proposals, and drops the ID's bucket | Smaller, but a stolen key then blocks the readmission for up to 30 days |
-| **At `remove_member`, drop the bucket and move the member's counts to a reserved ID** | Preferred. A decision then releases the reserved ID's count if its page opened before the current admission. |
+| Policies or `propose` refuse a reused ID while it has any use | No new rules, but it only forbids the readmission, for up to 30 days |
+| `add_member` is superseded meanwhile | The same, and a stolen key could block the readmission |
+| Count all open pages again at the boundary | It reads the terms of up to millions of proposals in one block |
+| Reset the use at `remove_member` | It misses a predecessor that was removed under version 4 |
+| **Reset it at the boundary that admits the member** | Chosen |
 
-## A new refill rate applies to the past
+That boundary drops the ID's bucket, moves its counts to a reserved ID, and stores the next proposal number. A page below that number counts for the reserved ID, also when a start counts the pages again.
+The difference of the snapshots cannot tell an admission from a key rotation if one epoch removes and adds the ID, so the boundary reads the rows of admissions.
 
-A member had earned 613,521 bytes back. After a `charter_change` lowered `refill_bytes_per_day`, it had 9,031. A bucket stores its last charge, and applies the present rate to all the time since.
-The fix is to refill every bucket under the old rate in the boundary block that changes the quotas. That changes the state root.
+A successor that was admitted under version 4 keeps what it inherited, until those proposals end.
 
-No node can repair either alone: a block that admits such a proposal is invalid for the others.
+## A new refill rate applied to the past
+
+A member had earned 613,521 bytes back. After a `charter_change` lowered `refill_bytes_per_day`, it had 9,031. A bucket stores its last charge, and applied the present rate to all the time since, so a higher rate also gave bytes away.
+A boundary that changes the quotas now refills every bucket under the old rate. The boundary into version 5 itself is a block of version 4, so change the quotas after it.
 
 ## Tests
 
-`ByteBudgetTest.knownIssueAMemberWithAReusedIdInheritsItsPredecessorsUse` and `knownIssueALowerRefillRateTakesBackRefilledBytes`.
+`ByteBudgetTest` runs `aMemberWithAReusedIdStartsWithAFullBudget` and both tests of the rate under versions 3, 4 and 5, and expects the old results before 5. `MemberSuccessionTest` follows the open proposals of three holders of one ID through restarts.

@@ -18,7 +18,7 @@ halt. Its nodes hold the same chain and receive the same certificate as in the a
 ## A node that is still in the old epoch
 
 Such a node, as during a catch-up from the genesis, takes those keys for current ones. It can be halted or misled like a verifier that starts from the genesis
-(`DeepForkTest.retiredKeysHaltANodeOnlyWhileItIsInTheirEpoch`). Only an input from its operator can prevent that, so `node.json` has `trusted_head_file`.
+(`DeepForkTest.knownIssueRetiredKeysHaltANodeWhileItIsInTheirEpoch`). Only an input from its operator can prevent that, so `node.json` has `trusted_head_file`.
 
 | Option | Result |
 | --- | --- |

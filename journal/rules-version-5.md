@@ -1,0 +1,30 @@
+# Rules version 5
+
+## Problem
+
+Four bugs had no fix under version 4, because each fix changes which blocks are valid: [both of the quotas](quotas-across-changes.md), [one member's backlog](long-schedules-delay-blocks.md),
+and [a double vote that a fence excused](fence-excuses-double-vote.md). Two more were first thought to need new rules: [a voided manual vote](voided-manual-vote.md) does not, and [a signer's lost journal](ballot-signer.md#what-remains) stays open.
+
+## Decision
+
+Version 5 changes execution, and adds one optional field to a block's evidence. Headers, records, entries and proofs keep their bytes, so the JavaScript verifier changed in three lines.
+Two of them had compared a version with 4 for equality, as had the engine's `isSupported`.
+
+One engine runs both versions, and a release now adds blocks under either. So the upgrade is an ordinary `charter_change`, and the boundary converts nothing: the new rows start empty.
+That boundary is a block of version 4, which a node of 0.4.0 commits before it exits.
+
+## Evidence
+
+| Claim | Check |
+| --- | --- |
+| Version 4 is unchanged | `RandomChainTest.aBacklogUnderRulesVersion4HasTheReleasedHash` has the last hash of 700 random blocks, as release 0.4.0 computed it |
+| The rolling upgrade works | `bin/upgrade-test` with 0.4.0, which nobody had run before. Three nodes and a mirror are upgraded under load, the members pass version 5, and the fourth node exits and follows. |
+| It loses nothing | 19,005 decisions had every node's ballot, and were at most 2.8 s apart. Two manual votes from before it still counted. All four stores passed an audit, and both verifiers accepted the receipts of 0.4.0. |
+
+## Cost
+
+- Clients, verifiers and mirrors of 0.4.0 stop at version 5, also on a new ledger.
+- A block's bound on work rises from 32,768 to 45,056 units. Each passed proposal costs two more lookups in a small map.
+- The version is part of the ledger ID, which draws the leaders. With version 5 as the simulator's default, 11 cases in the 67 classes that ran failed, all with scripted seeds; the random scenarios passed.
+  Their seeds were not changed: the default stays 4, and 18 random scenarios, the tests of held records and one upgrade run under 5.
+- `upgrade/later-version.json` of the test vectors had version 5 as its unknown one, and now has 127.
