@@ -280,3 +280,29 @@ The other steps found [an overflow of the leader's pool](backlogs-overflow-pool.
 ## With those fixes
 
 The question: do the partition, the power loss and the mass restart now end without a loop of short terms, and with every receipt? Their causes need hundreds of senders.
+
+One run of `cd55ac6b`, with six nodes on a machine and the profiler in a quarter of them. The steps followed each other with their full lengths, and the power loss was a kill. No proposal was wrongly passed or rejected.
+
+| Step | Before, with shorter faults | Now | Terms that objections ended |
+| --- | --- | --- | --- |
+| The west is cut off for 60 s | The others' p99 was infinite | Their p99 was 1,408 ms, with every receipt. The west replayed for 22 s, and the p99 was under 1 s again 28 s after the return. 28,479 proposals had no receipt and 257 expired. | 5; [four over late records](late-records-share-cold-pages.md#the-first-fix-did-not-suffice) |
+| All nodes are down for 10 s | 98,594 of 191,399 had no receipt | 1,700 of 239,972 were refused, and 34 expired. 90% were ready after 22 s. One leader then drained the backlog at up to 7,500 a second, which ended 57 s after the start. | Up to 3, [in the first 7 s](backlogs-overflow-pool.md#after-a-restart-of-all-nodes) |
+| 150 nodes are down for 30 s, and 50 lose their disks | 77,925 of 255,621 had no receipt | All had one, and 84 expired. 90% of the intact nodes were ready after 49 s, and of the wiped ones after 55 s. Seven needed over 70 s. | 3 |
+
+We did not sort the partition's failures by region. A proposal that a western member submits in its first 22 s has passed its deadline of 60 s before its nodes are ready.
+
+| | Draining after the power loss | The 150 nodes return |
+| --- | --- | --- |
+| Between two blocks: p50; p99 | 119; 327 | 169; 3,539 |
+| Proposals; decisions per second | 6,353; 6,232 | 982; 3,279 |
+| Received: half; 90%; last | 141; 444; 4,545 | 141; 440; 3,843 |
+| Executed | 164; 630; 7,672 | 278; 760; 4,493 |
+| Committed | 554; 973; 17,232 | 764; 2,978; 43,892 |
+| The median core's second: computing; kernel; idle | 771; 90; 92 | 528; 151; 264 |
+
+The restarts themselves ended no term: one leader stayed from 22 s after the power loss until the returning weight made about 50,000 old proposals decidable. Blocks with their decisions took 250 to 450 ms to execute, since a node opened a segment's file for each
+proposal. Commits then stalled, and six leaders followed each other in 25 s.
+
+## With cheaper execution
+
+The question: what do delayed votes, the pause and 6,000 a second reach with the changes to execution and to the collector, and does the larger opening window harm them?
