@@ -104,6 +104,10 @@ An evicted batch is read by position. Once those reads have cost as much as the 
 not say how many it wants. The lazy list had one surprise: a test's invariant kept it beyond the batch's life, when the rows of a copied
 version 1 batch are gone.
 
+Under rules version 4, a read by position visits the header of every earlier part of the block, and each visit opened the segment file and
+read its footer again. That was 70% of execution on 600 machines, when 150 nodes returned and 60,000 waiting proposals were decided.
+`SegmentLog.readParts` now opens the file once for all visits.
+
 Index rows were written for a batch that was open after 64 blocks. That is 3 s, so under `delayed` up to a third of the proposals got a row
 and a tombstone. The limit is now 1,024 blocks, or 262,144 positions in newer open batches, which bounds the search in memory as before.
 The price is that a start decodes the opening blocks of those batches, about 200 under `delayed` in place of 64. We did not time that.

@@ -381,21 +381,12 @@ public final class DiskLedgerStore implements LedgerStore {
   public Optional<byte[]> findProposalBytes(long height, int offset, int byteCount) {
     try {
       return manifest.holdsBlock(height)
-          ? Optional.of(
-              ProposalBytes.read(
-                  (start, length) -> readPart(height, start, length), offset, byteCount))
+          ? Optional.ofNullable(
+              log.readParts(height, record -> ProposalBytes.read(record, offset, byteCount)))
           : Optional.empty();
     } catch (IOException | IllegalArgumentException e) {
       return Optional.empty();
     }
-  }
-
-  private byte[] readPart(long height, int offset, int byteCount) throws IOException {
-    byte[] part = log.readPart(height, offset, byteCount);
-    if (part == null) {
-      throw new IOException("the log lacks block " + height);
-    }
-    return part;
   }
 
   /** Returns the page of a proposal number, or throws like {@link LedgerArchive}. */

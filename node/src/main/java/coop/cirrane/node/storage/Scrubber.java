@@ -79,7 +79,7 @@ final class Scrubber {
 
   private boolean hasFrameOffset(long height) {
     try {
-      return log.readPart(height, 0, 0) != null;
+      return log.hasRecord(height);
     } catch (IOException _) {
       return false;
     }

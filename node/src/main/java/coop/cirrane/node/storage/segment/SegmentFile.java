@@ -1,6 +1,7 @@
 package coop.cirrane.node.storage.segment;
 
 import coop.cirrane.core.codec.Encodable;
+import coop.cirrane.ledger.archive.ProposalBytes.RangeReader;
 import coop.cirrane.node.disk.Checksums;
 import coop.cirrane.node.disk.PageReader;
 import coop.cirrane.node.disk.ScratchWriter;
@@ -142,12 +143,13 @@ public final class SegmentFile implements Closeable {
     return checksum == header.getInt(0) ? payload : null;
   }
 
-  byte @Nullable [] readPayloadPart(long offset, int startOffset, int byteCount)
-      throws IOException {
-    long partOffset = offset + FRAME_HEADER_BYTES + startOffset;
-    return offset < 0
-        ? null
-        : readBytes(partOffset, Math.clamp(file.getLength() - partOffset, 0, byteCount)).array();
+  /** Returns a reader of the payload of the frame at {@code offset}, valid until the close. */
+  RangeReader createRangeReader(long offset) throws IOException {
+    long length = file.getLength();
+    return (startOffset, byteCount) -> {
+      long partOffset = offset + FRAME_HEADER_BYTES + startOffset;
+      return file.readBytes(partOffset, Math.clamp(length - partOffset, 0, byteCount));
+    };
   }
 
   /**

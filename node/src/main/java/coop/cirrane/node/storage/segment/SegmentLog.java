@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.EvictingQueue;
 import coop.cirrane.core.codec.Encodable;
+import coop.cirrane.ledger.archive.ProposalBytes.RangeReader;
 import coop.cirrane.node.disk.DurableFiles;
 import coop.cirrane.node.disk.LastPage;
 import coop.cirrane.node.disk.PageCache;
@@ -84,21 +85,32 @@ public final class SegmentLog implements Closeable {
     return readFrame(height, (file, offset) -> file.readPayload(offset, height));
   }
 
+  /** Returns whether a file has an offset for {@code height}. The record can be damaged. */
+  public boolean hasRecord(long height) throws IOException {
+    return readParts(height, _ -> true) != null;
+  }
+
+  /** Computes a result from ranges of one record. */
+  @FunctionalInterface
+  public interface PartDecoder<T> {
+    T decodeParts(RangeReader record) throws IOException;
+  }
+
   /**
-   * Returns a part of a record without checking its checksum, or null if the record is missing. The
-   * part is shorter where the file ends.
+   * Opens the file of a record once for all reads of {@code decoder}, and checks no checksum. A
+   * range is shorter where the file ends. Returns null if the record is missing.
    */
-  public byte @Nullable [] readPart(long height, int startOffset, int byteCount)
-      throws IOException {
+  public <T> @Nullable T readParts(long height, PartDecoder<T> decoder) throws IOException {
     return readFrame(
-        height, (file, offset) -> file.readPayloadPart(offset, startOffset, byteCount));
+        height,
+        (file, offset) -> offset < 0 ? null : decoder.decodeParts(file.createRangeReader(offset)));
   }
 
-  private interface FrameReader {
-    byte @Nullable [] read(SegmentFile file, long frameOffset) throws IOException;
+  private interface FrameReader<T> {
+    @Nullable T read(SegmentFile file, long frameOffset) throws IOException;
   }
 
-  private byte @Nullable [] readFrame(long height, FrameReader reader) throws IOException {
+  private <T> @Nullable T readFrame(long height, FrameReader<T> reader) throws IOException {
     if (writeQueue.mayHoldRecord(height)) {
       writeQueuedRecords();
     }
