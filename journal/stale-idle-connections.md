@@ -13,3 +13,6 @@ each failure now starts a new round. A timeout beyond the range of nanoseconds t
 `FaultyNodeTest.submitsAgainIfTheOnlyNodeCannotRuleOutAnOutcome`.
 
 **Cost.** New connections after each failure. Not measured.
+
+**A race in that fix.** The test failed once in CI, after 30 s. The idle connections were closed in a task after the failure, and a retry could take one first. A timeout now closes them before it fails the request.
+The test now retries while the first result completes, which failed without that.

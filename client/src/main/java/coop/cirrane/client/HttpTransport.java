@@ -103,6 +103,7 @@ final class HttpTransport {
           @Override
           protected void readTimedOut(ChannelHandlerContext handlerContext) throws Exception {
             if (context.getClock().read() - lastReadNs >= readTimeout.toNanos()) {
+              closeChannels(idleChannels); // A retry can start before the cleanup below.
               super.readTimedOut(handlerContext);
             }
           }
@@ -134,14 +135,17 @@ final class HttpTransport {
             channel.close();
           }
           if (failure != null) {
-            // A firewall that has forgotten this connection has probably forgotten the idle ones
-            // too.
-            idleChannels.forEach(Channel::close);
-            idleChannels.clear();
+            closeChannels(idleChannels);
           }
         },
         eventLoop);
     return result;
+  }
+
+  /** A firewall that has forgotten one connection has probably forgotten the idle ones too. */
+  private static void closeChannels(Deque<Channel> idleChannels) {
+    idleChannels.forEach(Channel::close);
+    idleChannels.clear();
   }
 
   private FullHttpRequest encodeRequest(URI node, Request request) {

@@ -18,6 +18,7 @@ import coop.cirrane.core.epoch.Genesis;
 import coop.cirrane.core.json.Json;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.timeout.ReadTimeoutException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -257,8 +258,20 @@ class ClientLimitsTest {
         .limit(3)
         .toList()
         .forEach(CompletableFuture::join);
-    assertThrows(CompletionException.class, send.apply("/probe", Duration.ofMillis(50))::join);
-    assertEquals(200, send.apply("/probe", Duration.ofSeconds(30)).join().status());
+    // The retry starts at the earliest moment: while the first request's result completes.
+    var probe = HttpTransport.Request.createGet("/probe");
+    CompletableFuture<HttpTransport.Response> retried =
+        CompletableFuture.completedFuture(probe)
+            .thenComposeAsync(
+                _ ->
+                    transport
+                        .send(url, probe, Duration.ofMillis(50), () -> {})
+                        .handle(
+                            (_, failure) -> assertInstanceOf(ReadTimeoutException.class, failure))
+                        .thenCompose(
+                            _ -> transport.send(url, probe, Duration.ofSeconds(30), () -> {})),
+                eventLoop);
+    assertEquals(200, retried.join().status());
   }
 
   @Test
