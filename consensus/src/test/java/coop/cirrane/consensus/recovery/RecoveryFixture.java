@@ -100,7 +100,7 @@ final class RecoveryFixture implements Host, ReplicaListener, SigningJournal {
     this(TestNetwork.createModelled(WEIGHTS).withRulesVersion(rulesVersion));
   }
 
-  private RecoveryFixture(TestNetwork network) {
+  RecoveryFixture(TestNetwork network) {
     this.network = network;
     chain = new TestChain(network);
   }

@@ -15,6 +15,7 @@ import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.vote.EpochView;
 import coop.cirrane.core.vote.Statement;
 import coop.cirrane.core.vote.VoteKind;
+import coop.cirrane.ledger.TestNetwork;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -295,5 +296,27 @@ class ResumeTest {
     node.advanceTime(1);
     assertTrue(limiter.tryAcquire(1));
     assertFalse(limiter.tryAcquire(2));
+  }
+
+  @Test
+  void theNodesThatHaveAnsweredTakeTurnsExceptInAFullRound() {
+    int nodeCount = 130;
+    RecoveryFixture large =
+        new RecoveryFixture(
+                TestNetwork.createModelled(IntStream.generate(() -> 1).limit(nodeCount).toArray()))
+            .start(List.of());
+    large.runRounds(1);
+    IntStream.range(0, nodeCount - 1).forEach(nodeIndex -> large.answer(nodeIndex, false, 0));
+
+    for (int round : IntStream.rangeClosed(2, 10).toArray()) {
+      large.runRounds(1);
+
+      assertEquals(
+          IntStream.range(1, nodeCount)
+              .filter(index -> round == 10 || index == nodeCount - 1 || (index + round) % 3 == 0)
+              .boxed()
+              .toList(),
+          large.listSent(Message.RecoveryQuery.class).getLast().nodeIndexes());
+    }
   }
 }
