@@ -105,8 +105,9 @@ not say how many it wants. The lazy list had one surprise: a test's invariant ke
 version 1 batch are gone.
 
 Under rules version 4, a read by position visits the header of every earlier part of the block, and each visit opened the segment file and
-read its footer again. That was 70% of execution on 600 machines, when 150 nodes returned and 60,000 waiting proposals were decided.
-`SegmentLog.readParts` now opens the file once for all visits.
+read its footer again. On 600 machines, these reads took up to 70% of execution when 150 nodes returned and 60,000 waiting proposals were decided.
+`SegmentLog.readParts` now opens the file once for all visits. In three alternating runs of `bin/replay-benchmark --pause-heaviest-s 45`,
+the reads took 155, 114 and 107 ms of 15 s, against 208, 187 and 159 ms. That benchmark does not reproduce the 70%.
 
 Index rows were written for a batch that was open after 64 blocks. That is 3 s, so under `delayed` up to a third of the proposals got a row
 and a tombstone. The limit is now 1,024 blocks, or 262,144 positions in newer open batches, which bounds the search in memory as before.

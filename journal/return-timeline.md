@@ -75,6 +75,23 @@ The count of recorded ballots in the diagnostics now comes from the executor, so
 | A page's bounds copied into its editor, and twice the slots for recent pages | Inputs over the rest: 0.59 to 0.61 against 0.58 to 0.60 |
 | Forced inlining of the counting loop | Inputs over decisions: 0.99 and 1.00 against 1.02 and 1.00 |
 
+## The changes after 0.4.0, end to end
+
+We compared `5c34c2db` with `2da7333d`, which has [cheaper counting](execution-cost.md#one-object-per-word-of-a-page) and [less copying by the collector](collector.md).
+Each pair of runs of `bin/replay-benchmark --backlog 100000` ran at the same time, and the builds changed cores between pairs. The machine's load average was up to 60.
+
+| Figure | Before | After |
+| --- | --- | --- |
+| Timely vote after a pause of 30 s, in s | 8.2, 7.6, 6.6 | 7.1, 7.0, 7.0 |
+| The heaviest node at 6,000 proposals per second, CPU ms/s | 644, 616, 629 | 624, 607, 643 |
+| The collector's part of that | 53, 45, 47 | 42, 36, 39 |
+| First ballot after a kill, in s from the start | 9.5, 10.1, 11.4, 12.8, 13.4, 10.0 | 14.2, 9.7, 19.4, 10.1, 10.9, 10.4 |
+
+Only the collector's gain is outside the spread. The last three restarts used `03e246ba`. Neither the 6 s after a pause nor the 10 s after a start is met.
+
+The fixes between the release `4dd1bb6c` and `5c34c2db` did not slow a follower at 3,000 per second: 411, 388 and 408 ms/s before, and 419, 383 and 383 after.
+The emulation does not make the detector hold records, which cost 11 ms/s on 600 machines.
+
 ## Redesigns that were not built
 
 These verdicts come from the profiles and from arithmetic, and none from a prototype.
