@@ -306,3 +306,35 @@ proposal. Commits then stalled, and six leaders followed each other in 25 s.
 ## With cheaper execution
 
 The question: what do delayed votes, the pause and 6,000 a second reach with the changes to execution and to the collector, and does the larger opening window harm them?
+
+One run of `03e246ba` under rules version 5, with six nodes on a machine, no profiler and short steps. No outcome was wrong, and no proposal expired unexpectedly. It ran on another cluster than the first run above, with a better layout, and no run alternated the builds.
+So the comparison credits no single change; [the replay benchmark](execution-cost.md) has those figures.
+
+| | `delayed`, 30 s | The 15 s after the pause | `delayed` at 6,000/s, 18 s |
+| --- | --- | --- | --- |
+| **A request: typical; slowest 1%; limit** | **331; 493; 120** | **418; 7,003; 120**, for the whole step | **583; 1,438; 120** |
+| Between two blocks: p50; p99 | 88; 192 | 124; 4,411 | 174; 431 |
+| Decisions; records per second | 2,982; 3,377 | 3,804; 1,788 | 4,603; 3,751 |
+| Received: half; 90%; last | 98; 120; 2,144 | 131; 168; 1,797 | 152; 224; 723 |
+| Executed | 105; 133; 2,972 | 144; 188; 3,002 | 169; 251; 3,803 |
+| Notarized | 153; 173; 232 | 230; 257; 404 | 257; 277; 352 |
+| Committed | 200; 214; 7,567 | 315; 353; 8,882 | 316; 342; 8,415 |
+| The median core's second: computing; kernel; disk; other tenants; idle | 552; 87; 4; 6; 330 | 511; 124; 2; 12; 321 | 559; 89; 3; 10; 315 |
+| Its threads: replica; collector; compilers | 326; 15; 77 | 285; 81; 61 | 342; 31; 23 |
+| The leader: replica; collector; idle | 573; 29; 93 | Three leaders | 688; 80; 1 |
+
+**Why the last ones were last.** Four light nodes had no idle time, on slow machines or with a third of the core lost. After the pause they were the three returning nodes, which replayed for 7, 12 and 14 s.
+
+At 6,000/s the followers now have room, and commits take 316 ms in place of 500. The excess waited at the nodes, so the raw p99 was 19 s. Nothing was refused, which a longer step would have changed.
+
+### What stands in the way now
+
+| Missed figure | The measurement | What would remove it |
+| --- | --- | --- |
+| 6,000/s under delayed votes: 4,600 | The leader's core was full, with a flat profile, while the median core was a third idle | A leader that does less than a follower's execution and its own checks together, or fewer words per ballot. Both change the protocol. |
+| A p99 of 750 ms in the pause: 7,003 | No block for 4.4 s. The leader was held up for 570 ms while it sent the receipts of the waiting proposals, and lost its term. 489 nodes took its successor for silent at once, but without the three heaviest they were no quorum, and the others waited 1.5 s for the window's limit. Three more windows had no block. | Nodes that learn of a third of the nullify votes from a collector, which is a new message; and leaders that shed their clients' receipts |
+| Recovery 6 s after the resume: 18.5 s to the last receipt | The replay, above | A replay at five times the peak |
+| Ready 15 s after a power loss: 22 s | [The phases](restart-of-all-nodes.md) | A quicker start of the JVM and the state, which take 6 s, and a stall timeout that one slow node cannot prolong |
+| 768 MB: 1,359 | The median node had 760 MB before the pause, and 968 after it | Not traced |
+
+We did not alternate `127ca6cb` and `6b4bab34`. Within the first run above, two leaders on different machines had 142 and about 115 ms between their blocks under the same build.
