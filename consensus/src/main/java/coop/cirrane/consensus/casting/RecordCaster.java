@@ -156,6 +156,7 @@ public final class RecordCaster {
       return;
     }
     ballots.isFenceRequired = false;
+    fence.scanNextBlock();
     EngineState tip = current.getTipState();
     if (fence.isLatestIn(tip) && !isSignerBacklogged()) {
       for (PendingBlock pending : current.tree().getExecutedPath(tip.blockHash())) {
