@@ -23,7 +23,7 @@ import java.util.List;
  */
 public sealed interface BallotRequest extends Encodable {
   static BallotRequest read(ByteReader reader) {
-    return switch (reader.readTag(12)) {
+    return switch (reader.readTag(11)) {
       case 0 -> new GetStatus();
       case 1 -> new CloseEpoch(EpochTransition.read(reader));
       case 2 -> new Finalize(Head.read(reader), readHashes(reader));
@@ -39,7 +39,6 @@ public sealed interface BallotRequest extends Encodable {
       case 9 ->
           new ImportChoices(
               BlockHeader.read(reader), reader.readLong(), reader.readLong(), readHashes(reader));
-      case 11 -> new ScanBlock(Block.read(reader), reader.readCount(Limits.MAX_NODE_COUNT) - 1);
       default -> new SignUpgradeConsent();
     };
   }
@@ -116,17 +115,6 @@ public sealed interface BallotRequest extends Encodable {
     @Override
     public void write(ByteWriter writer) {
       writer.writeByte(5).write(previousNonce);
-    }
-  }
-
-  /**
-   * Shows a signer that has lost its journal the next older block, from its fence down. Prototype:
-   * it takes the node's word for {@code nodeIndex}, which the block's snapshot would have to prove.
-   */
-  record ScanBlock(Block block, int nodeIndex) implements BallotRequest {
-    @Override
-    public void write(ByteWriter writer) {
-      writer.writeByte(11).write(block).writeCount(nodeIndex + 1);
     }
   }
 

@@ -1,7 +1,5 @@
 package coop.cirrane.consensus.ballotsigning;
 
-import coop.cirrane.core.block.HeaderExtension;
-import coop.cirrane.core.range.VoterAttestation;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterables;
@@ -66,12 +64,6 @@ public final class BallotSigner {
   private boolean isVoter;
 
   private @Nullable Fence fence;
-
-  /** Prototype: these three are not journaled, so a restart ends the scan. */
-  private boolean isJournalLost = true;
-
-  private Digest nextScannedHash = Digest.ZERO;
-  private long scannedNumber;
   private @Nullable ChainBlock fenceBlock;
 
   /**
@@ -109,7 +101,6 @@ public final class BallotSigner {
           epoch.ledgerId(),
           genesis.ledgerId());
       verifiedEpoch = epoch;
-      isJournalLost = false;
       unwrittenRecords.clear();
     }
     history.apply(record);
@@ -156,7 +147,6 @@ public final class BallotSigner {
       }
       case BallotRequest.SignFence(Digest previousNonce) -> signFence(previousNonce);
       case BallotRequest.ConfirmFence(Block block) -> confirmFence(block);
-      case BallotRequest.ScanBlock scan -> scanBlock(scan);
       case BallotRequest.SignRecord sign -> signRecord(sign);
       case BallotRequest.ReadChoices read -> readChoices(read);
       case BallotRequest.ImportChoices carried -> importChoices(carried);
@@ -304,37 +294,7 @@ public final class BallotSigner {
       throw new RefusalException(Reason.NO_FENCE, "%s lacks the signer's latest fence", block);
     }
     fenceBlock = finalBlock;
-    if (isJournalLost) {
-      nextScannedHash = block.hash();
-      scannedNumber = finalBlock.endNumber();
-    }
     return DONE;
-  }
-
-  private BallotResult scanBlock(BallotRequest.ScanBlock request) throws RefusalException {
-    Block block = request.block();
-    if (!block.hash().equals(nextScannedHash)) {
-      throw new RefusalException(Reason.INVALID, "expected block %s", nextScannedHash);
-    }
-    for (RangeRecord record : block.listRecords()) {
-      if (record.attestation() instanceof VoterAttestation.Aggregate aggregate
-          ? request.nodeIndex() >= 0 && aggregate.signers().contains(request.nodeIndex())
-          : ((VoterAttestation.Single) record.attestation()).voterNumber()
-              == history.getVoterNumber()) {
-        addRecord(new BallotJournalRecord.Choices(List.of(), record.choices()));
-        needsAppend = true;
-      }
-    }
-    nextScannedHash = block.header().parentHash();
-    scannedNumber = block.header().extension().map(HeaderExtension::firstProposalNumber).orElse(0L);
-    return DONE;
-  }
-
-  private void checkScanned(long number) throws RefusalException {
-    if (number < scannedNumber) {
-      throw new RefusalException(
-          Reason.UNRESOLVED_OPENING, "the signer has seen only the records from number %s on", scannedNumber);
-    }
   }
 
   private ChainBlock getFenceBlock() throws RefusalException {
@@ -387,7 +347,6 @@ public final class BallotSigner {
           history.getFloorNumber(),
           choices.firstNumber());
     }
-    checkScanned(choices.firstNumber());
     checkResolved(opening -> opening.opensBallotOf(choices));
     if (!history.hasCapacity(openings)) {
       throw new RefusalException(
@@ -426,7 +385,6 @@ public final class BallotSigner {
   private BallotResult readChoices(BallotRequest.ReadChoices request) throws RefusalException {
     long endNumber = request.firstNumber() + request.count();
     List<ChainBlock> openings = verifyAnchor(request.anchor(), endNumber - 1);
-    checkScanned(request.firstNumber());
     checkResolved(
         opening ->
             opening.firstNumber() < endNumber && request.firstNumber() < opening.endNumber());

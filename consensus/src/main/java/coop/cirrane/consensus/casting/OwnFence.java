@@ -1,6 +1,5 @@
 package coop.cirrane.consensus.casting;
 
-import coop.cirrane.ledger.archive.HistoryUnavailableException;
 import coop.cirrane.consensus.ballotsigning.BallotRequest;
 import coop.cirrane.consensus.ballotsigning.BallotResult;
 import coop.cirrane.consensus.host.EpochContext;
@@ -54,8 +53,6 @@ public final class OwnFence {
   private long requestCount;
   private long submittedMs = ReplicaContext.NEVER_MS;
   private long committedHeight = -1;
-  private long scanHeight;
-  private boolean isScanning;
 
   public OwnFence(ReplicaContext replica) {
     this.replica = replica;
@@ -163,37 +160,7 @@ public final class OwnFence {
     discardIfReplaced();
   }
 
-  /** Prototype: shows the signer the blocks from the fence down to the oldest page, one at a time. */
-  void scanNextBlock() {
-    if (isScanning || scanHeight <= 0 || !(state instanceof Confirmed confirmed)) {
-      return;
-    }
-    EngineState finalized = (EngineState) replica.getFinalizedState();
-    long endHeight =
-        finalized.findPage(0).map(page -> page.batch().openingHeader().height()).orElse(Long.MAX_VALUE);
-    Block block;
-    try {
-      block = scanHeight < endHeight ? null : replica.ledger().findBlock(scanHeight).orElse(null);
-    } catch (HistoryUnavailableException e) {
-      return;
-    }
-    if (block != null) {
-      int nodeIndex =
-          replica.ledger().findEpoch(block.header().epoch()).orElseThrow().snapshot()
-              .indexOfVoter(confirmed.fence().voterNumber());
-      isScanning = true;
-      replica.host().signBallot(
-          new BallotRequest.ScanBlock(block, nodeIndex),
-          result -> {
-            isScanning = false;
-            scanHeight = result instanceof BallotResult.Refusal ? 0 : scanHeight - 1;
-            scanNextBlock();
-          });
-    }
-  }
-
   private void onConfirmed(Committed committed) {
-    scanHeight = committed.block().header().height();
     state =
         new Confirmed(committed.fence(), committed.block().header().height(), replica.getNowMs());
     discardIfReplaced();

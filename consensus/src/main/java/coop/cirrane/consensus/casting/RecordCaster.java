@@ -156,7 +156,6 @@ public final class RecordCaster {
       return;
     }
     ballots.isFenceRequired = false;
-    fence.scanNextBlock();
     EngineState tip = current.getTipState();
     if (fence.isLatestIn(tip) && !isSignerBacklogged()) {
       for (PendingBlock pending : current.tree().getExecutedPath(tip.blockHash())) {
