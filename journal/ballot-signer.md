@@ -49,6 +49,22 @@ A signer that has lost a choice, and whose node is compromised too, can contradi
 
 None was taken, and the manual states the limit.
 
+#### An attempt: the signer reads the blocks
+
+The commit "Try a signer that reads the blocks before its fence after a lost journal" has a prototype that needs no new format. Such a signer refuses a number until its node has shown it every block
+from the fence down to that number's opening, linked by hashes, and it journals its own records among them. The position of the scan is not journaled, and the node's index is not verified.
+
+| Check | Result |
+| --- | --- |
+| `LostChoiceTest` | The signer refuses the second choice, as it should |
+| `CastingRestartTest.aNodeVotesOnEveryLiveProposalAfterACheckpoint` | Fails. A node that starts from a checkpoint lacks the blocks, so a proposal that needs its ballot gets no outcome. |
+| A rotation of stolen keys | The scan journals the thief's ballots, and the node casts them. Checking each record's key would repair that. |
+| Five processes, 210,000 decisions in 65 MB, two wipes | The first manual vote on an older proposal took 11.0 and 15.6 s, against 8.9 and 8.4 s |
+| At the peak, by arithmetic | 320 GB of blocks for each day of a proposal's age |
+
+It also misses a restored journal, unless every start scans its downtime. It was removed: it would cost honest members ballots, to spare a node that is already compromised an offense entry for a choice that never counts.
+A provable tally was left out of [rules version 5](rules-version-5.md) without being built. Tallies are [written late](tally-write-back.md) because hashing them in each block costs too much, and a proof at the fence needs exactly that.
+
 ## Unresolved openings
 
 The model suggested that the head may advance only after every pending opening's height is shown. A node that has installed a checkpoint can lack

@@ -19,12 +19,26 @@ That boundary is a block of version 4, which a node of 0.4.0 commits before it e
 | --- | --- |
 | Version 4 is unchanged | `RandomChainTest.aBacklogUnderRulesVersion4HasTheReleasedHash` has the last hash of 700 random blocks, as release 0.4.0 computed it |
 | The rolling upgrade works | `bin/upgrade-test` with 0.4.0, which nobody had run before. Three nodes and a mirror are upgraded under load, the members pass version 5, and the fourth node exits and follows. |
-| It loses nothing | 19,005 decisions had every node's ballot, and were at most 2.8 s apart. Two manual votes from before it still counted. All four stores passed an audit, and both verifiers accepted the receipts of 0.4.0. |
+| It loses nothing | In four orders of the nodes, each of 19,005 to 21,505 decisions had every node's ballot, and they were at most 2.2 to 3.0 s apart. Two manual votes from before it still counted. All four stores passed an audit, and both verifiers accepted the receipts of 0.4.0. |
+| Version 5 keeps the promises | A model-written checker of client histories found no violation in one run of 7 processes, with 10,146 requests, 27 boundaries and 8 faults |
 
 ## Cost
 
 - Clients, verifiers and mirrors of 0.4.0 stop at version 5, also on a new ledger.
 - A block's bound on work rises from 32,768 to 45,056 units. Each passed proposal costs two more lookups in a small map.
-- The version is part of the ledger ID, which draws the leaders. With version 5 as the simulator's default, 11 cases in the 67 classes that ran failed, all with scripted seeds; the random scenarios passed.
+- The version is part of the ledger ID, which draws the leaders. With version 5 as the simulator's default, 10 scripted cases in the 67 classes that ran failed; the random scenarios passed.
+  Under version 4, with four other names of the ledger, 0 to 6 of them failed too, so those six depend on their leaders. Three failed only under version 5, and were not traced:
+  `SubmissionQueueTest.sendsAProposalToEachLeaderOnceAndThenWithAGrowingDelay` and `StreamingTest.theNextLeaderCannotMakeTheCurrentOneAGatewayOrFillTheNetwork`, which passed there with another name,
+  and `PlantedFaultTest.aCommitQuorumOneUnitTooSmallIsCaught`, in which another invariant caught the fault first. The tenth, in `BacklogRecoveryTest`, expected another leader, and was not repeated.
   Their seeds were not changed: the default stays 4, and 18 random scenarios, the tests of held records and one upgrade run under 5.
 - `upgrade/later-version.json` of the test vectors had version 5 as its unknown one, and now has 127.
+
+## What it leaves out
+
+None of these was built.
+
+| Bug | Why |
+| --- | --- |
+| [The ledger's time stays ahead](future-block-time.md) | A reset would make expired proposals timely again, after their IDs have left the state, so one could pass twice. Values that were in force would become scheduled again. |
+| A fifth of the weight can withhold the upgrade of versions 1 to 3 | That boundary precedes version 4, so no later rule reaches it. Consent by a mere commit quorum would change the rules on less weight than the charter demands. `UpgradeTest.knownIssueLessThanAThirdOfTheWeightWithholdsTheUpgradeAndAllInput` pins it. |
+| [Retired keys mislead a node in their epoch](retired-keys-halt-nodes.md) | It needs an input from the operator, and no rule |
