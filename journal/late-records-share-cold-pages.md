@@ -41,5 +41,6 @@ A second run on 600 nodes, with a partition of 60 s, again had objections over m
 ## Tests
 
 `RecordPoolLoadTest.aBlockWithoutColdLoadToSpareTakesLateRecordsOnTheSamePagesAndOnHotOnes`, `aMarkedRecordDoesNotWaitWithItsGroupForAnAggregate`, `expiredRecordsOnTheSamePagesDelayNoLaterRecord` and `LateBallotCostTest.lateRecordsOnManyOldPagesEndAtTheSameNumbers` failed without the fixes.
-`replaysOnColdPagesAreExaminedWithinAQuotaAndDelayNoHotRecord` keeps its limit, and now has more pages than the memory holds, since replays on cached pages cost little.
+`replaysOnColdPagesAreExaminedWithinAQuotaAndDelayNoHotRecord` keeps its limit of 200 ms for pages that exceed the memory. A model's review found that our first version no longer bounded replays on cached pages.
+Those now cost an estimated 1 us per small page, which is not measured, so about 20 times as many are examined as before.
 The weight of an aggregate has no test.

@@ -5,6 +5,7 @@ import coop.cirrane.consensus.host.ReplicaContext;
 import coop.cirrane.core.codec.Digest;
 import coop.cirrane.core.range.RangeRecord;
 import coop.cirrane.ledger.engine.EngineState;
+import coop.cirrane.ledger.engine.RecordAssessment;
 import coop.cirrane.ledger.page.PageView;
 import java.util.Arrays;
 
@@ -23,6 +24,9 @@ final class ColdReadQuota {
   private static final int LOOKUP_US = 100;
 
   private static final int COLD_LOAD_PER_US = 256;
+
+  /** About 1 us for a small page that is in memory. */
+  private static final int CACHED_LOAD_PER_US = 8 << 10;
 
   private final EpochContext context;
 
@@ -57,8 +61,12 @@ final class ColdReadQuota {
     return record.choices().firstNumber() >= floorNumber;
   }
 
-  long estimateReadUs(RangeRecord record, EngineState state, long load) {
-    return isHot(record, state) ? 0 : LOOKUP_US + load / COLD_LOAD_PER_US;
+  /** {@code readLoad} is the part of the assessment's cold load that was not in memory. */
+  long estimateReadUs(
+      RangeRecord record, EngineState state, RecordAssessment assessment, long readLoad) {
+    return isHot(record, state)
+        ? 0
+        : LOOKUP_US + readLoad / COLD_LOAD_PER_US + assessment.coldLoad() / CACHED_LOAD_PER_US;
   }
 
   boolean allowsRecord(int senderIndex, RangeRecord record, EngineState state) {

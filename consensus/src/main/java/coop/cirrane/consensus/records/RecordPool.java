@@ -115,7 +115,8 @@ public final class RecordPool {
     RecordAssessment assessment = tip.assessRecord(record, timestampMs);
     if (assessment.refusal().isPresent()) {
       quota.chargeSender(
-          senderIndex, quota.estimateReadUs(record, tip, tip.getReadLoad() - initialLoad));
+          senderIndex,
+          quota.estimateReadUs(record, tip, assessment, tip.getReadLoad() - initialLoad));
     }
     return Optional.of(assessment);
   }
@@ -134,12 +135,15 @@ public final class RecordPool {
           && (readUs < MAX_READ_US_PER_STEP || quota.isHot(record, parent))) {
         long initialLoad = parent.getReadLoad();
         RecordAssessment assessment = parent.assessRecord(record, timestampMs);
-        pooled.readUs = quota.estimateReadUs(record, parent, parent.getReadLoad() - initialLoad);
+        pooled.readUs =
+            quota.estimateReadUs(record, parent, assessment, parent.getReadLoad() - initialLoad);
         // The decisions that follow from ballots on open proposals read their pages too.
         boolean mayDecide =
             assessment.refusal().isEmpty() && assessment.bucket() != TokenBucket.LATE;
         readUs +=
-            mayDecide ? quota.estimateReadUs(record, parent, assessment.coldLoad()) : pooled.readUs;
+            mayDecide
+                ? quota.estimateReadUs(record, parent, assessment, assessment.coldLoad())
+                : pooled.readUs;
         if (assessment.refusal().isEmpty()) {
           pooled.setUseful(context, assessment, timestampMs);
         } else {

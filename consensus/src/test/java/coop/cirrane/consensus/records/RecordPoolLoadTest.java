@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The pool's work and its order of service, in a backlog and under floods. */
@@ -278,6 +279,8 @@ class RecordPoolLoadTest {
       fixture.send(nodeIndex, fixture.signSingle(hotNumber, "y", nodeIndex));
     }
 
+    fixture.pool.assessRecords(fixture.chain.getState());
+
     assertEquals(60, fixture.commitBlock().size());
     assertEquals(30, fixture.commitBlock().size());
   }
@@ -338,11 +341,11 @@ class RecordPoolLoadTest {
     assertTrue(fixture.ed25519CheckCount <= 8, fixture.ed25519CheckCount + " verifications");
   }
 
-  @Test
-  void replaysOnColdPagesAreExaminedWithinAQuotaAndDelayNoHotRecord() {
+  /** One range stays in memory. 30 exceed it, so each replay reads its pages from the store. */
+  @ParameterizedTest(name = "rangeCount={0}")
+  @CsvSource({"1, 8192", "30, 256"})
+  void replaysOnColdPagesAreExaminedWithinAQuotaAndDelayNoHotRecord(int rangeCount, int loadPerUs) {
     PoolFixture fixture = new PoolFixture(100);
-    // The ranges exceed the memory for cold pages, so each replay reads its pages from the store.
-    int rangeCount = 30;
     String text = "y".repeat(200);
     for (int rangeIndex = 0; rangeIndex < rangeCount; rangeIndex++) {
       for (int pageIndex = 0; pageIndex < 200; pageIndex++) {
@@ -366,9 +369,11 @@ class RecordPoolLoadTest {
       fixture.chain.advanceTime(25);
       fixture.commitBlock();
     }
-    // The burst and one second of refill are 200 ms, at 256 bytes per microsecond.
+    // The burst and one second of refill are 200 ms.
     int examinedCount = 900 - fixture.pool.table.getRecords().size();
-    assertTrue(examinedCount * coldLoad <= 55_000_000, examinedCount + " records were examined");
+    assertTrue(
+        examinedCount * Math.max(300, coldLoad / loadPerUs) <= 55_000_000 / 256,
+        examinedCount + " records were examined");
 
     long number = fixture.openProposal();
     fixture.send(0, fixture.signSingle(number, "y", 50));
