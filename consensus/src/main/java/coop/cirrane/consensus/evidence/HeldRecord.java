@@ -14,11 +14,6 @@ final class HeldRecord {
   final RangeRecord record;
   final int voterNumber;
 
-  /** The range of its numbers, which spares most comparisons a read of its choices. */
-  private final long firstNumber;
-
-  private final long lastNumber;
-
   /** The epoch that its message named; once it is verified, one whose keys verify it. */
   long epoch;
 
@@ -82,9 +77,7 @@ final class HeldRecord {
     epoch = signed.epoch();
     record = signed.record();
     this.voterNumber = voterNumber;
-    firstNumber = record.choices().firstNumber();
-    lastNumber = record.choices().lastNumber();
-    nextNumber = firstNumber;
+    nextNumber = record.choices().firstNumber();
   }
 
   /** Identity, as in {@link Object}. */
@@ -113,8 +106,8 @@ final class HeldRecord {
   }
 
   boolean conflictsWith(RangeRecord other) {
-    return firstNumber <= other.choices().lastNumber()
-        && other.choices().firstNumber() <= lastNumber
+    return record.choices().firstNumber() <= other.choices().lastNumber()
+        && other.choices().firstNumber() <= record.choices().lastNumber()
         && record.choices().findConflict(other.choices()).isPresent();
   }
 }

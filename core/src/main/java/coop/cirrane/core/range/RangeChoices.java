@@ -42,13 +42,16 @@ public final class RangeChoices implements Encodable {
   private @Nullable Words decodedWords;
 
   private static final class Words {
+    /** The first offset is always 0, so all choices of one word share this array. */
+    private static final int[] SINGLE_OFFSET = {0};
+
     final long firstIndex;
     final int[] offsets;
     final long[] values;
 
     Words(long firstIndex, int[] offsets, long[] values) {
       this.firstIndex = firstIndex;
-      this.offsets = offsets;
+      this.offsets = offsets.length == 1 ? SINGLE_OFFSET : offsets;
       this.values = values;
     }
   }
