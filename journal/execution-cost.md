@@ -116,3 +116,7 @@ In one restart after 10 s, also without the startup cache, the node cast its fir
 
 The profile is flat. Counting takes about 60 ns per word, of which the copy is a fifth; by the size of the records, there are about 140 words per proposal. SHA-256 is 8% of the whole, the map of values 13%, and decoding records 8%. The budget of 8 us for counting is missed by a little at 2,200 records a second,
 and by half at 9,800. Only fewer records change that much. A block with two proposals costs about 0.8 ms, a tenth of what its certificates and messages cost.
+
+## A regression: proposals decoded once per read
+
+Reading a batch's proposals without its other inputs skipped the parts that the block had already decoded. With a block cache of 60 KB, each lookup of a proposal decoded its whole batch again: `WebhookTest` took 810 s, and one case failed. `Block.readProposals` now uses the decoded parts while they are in memory, and the test takes 28 s.

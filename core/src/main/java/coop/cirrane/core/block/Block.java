@@ -198,6 +198,14 @@ public final class Block implements Encodable {
     return proposals;
   }
 
+  /** Like {@link #listProposals}, but decodes no other input. Requires {@link #hasParts}. */
+  public List<SignedProposal> readProposals() {
+    SoftReference<List<BodyPart>> reference = softParts;
+    return reference == null || reference.get() == null
+        ? getEncodedBody().readProposals()
+        : listProposals();
+  }
+
   /** Decodes no other part of the body, and so requires a block that is known to be valid. */
   public List<RangeRecord> listRecords() {
     SoftReference<List<BodyPart>> reference = softParts;

@@ -25,7 +25,7 @@ public final class BatchProposals {
   /** Like {@link #read}, given the rows of one state. */
   public static Optional<List<SignedProposal>> readFromTable(StateReader table, Block block) {
     if (block.hasParts()) {
-      return Optional.of(block.getEncodedBody().readProposals());
+      return Optional.of(block.readProposals());
     }
     BlockBody body = block.getBody();
     if (body.carryOverCount() == 0) {
