@@ -27,3 +27,8 @@ With `stolen`, a vote that the disk lacks returns to `ballots list`, as before.
 
 **Tests.** `CastingRestartTest.aLostDiskAndAKeyChangeLoseNoBallotUnderTrustedKeys` has open and decided proposals, and failed without the fix.
 `OperatorWorkflowTest.aRotationOfTrustedKeysRestoresTheBallotsOfALostDisk` runs the command and real nodes. On five node processes, a manual no had the weights 100, 0 and 100 before the wipe, after the boundary and after the restart; with `stolen` the last was 0.
+
+## What remains
+
+Nothing checks the statement. An operator who declares a key stolen, and the next one trusted within 31 days, gets the thief's voided ballots cast again, unless the node has voted on those proposals since. Only the command's help and the manual say so.
+`CastingRestartTest.knownIssueATrustedRotationRestoresTheBallotsOfAnEarlierStolenKey` pins it. A fix, not yet tried: `rotate-keys` carries the time of the last `stolen` statement from one `tls.key` to the next, and refuses `trusted` for 31 days.

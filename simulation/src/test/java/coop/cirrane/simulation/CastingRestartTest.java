@@ -21,6 +21,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -251,6 +252,32 @@ class CastingRestartTest extends CastingClusterTest {
     setChoice(Choice.ABSTAIN, rotated.getIndex());
     rotated.start();
     assertRecorded(expected, rotated, proposals);
+  }
+
+  /** Expected: no ballot. The no stands for a thief's, which the first rotation has voided. */
+  @Test
+  @Tag("known-issue")
+  void knownIssueATrustedRotationRestoresTheBallotsOfAnEarlierStolenKey() {
+    startCluster(7);
+    SimulatedNode old = cluster.getNode(6);
+    setChoice(Choice.NO, 6);
+    List<SignedProposal> proposals = openPages(3, 5, LIFETIME);
+    assertRecorded(Choice.NO, old, proposals);
+    old.crash();
+    SimulatedNode second = addNodeWithNewKeys(old);
+    client.submitNode(second, 10, LIFETIME);
+    runUntilEpoch(1);
+    assertEquals(Choice.BLANK, getRecordedChoice(old, proposals.getFirst()));
+    SimulatedNode third =
+        cluster.addNode(
+            old.getId(), SimulatedKeys.derive(cluster.getScheme(), "third"), Behavior.HONEST);
+    client.submitNode(third, 10, LIFETIME);
+    runUntilEpoch(2);
+    third.setTrustsOldKeys(true);
+    third.wipeDisk();
+    setChoice(Choice.BLANK, third.getIndex());
+    third.start();
+    assertRecorded(Choice.NO, third, proposals);
   }
 
   @Test
