@@ -27,11 +27,23 @@ That boundary is a block of version 4, which a node of 0.4.0 commits before it e
 - Clients, verifiers and mirrors of 0.4.0 stop at version 5, also on a new ledger.
 - A block's bound on work rises from 32,768 to 45,056 units. Each passed proposal costs two more lookups in a small map.
 - The version is part of the ledger ID, which draws the leaders. With version 5 as the simulator's default, 10 scripted cases in the 67 classes that ran failed; the random scenarios passed.
-  Under version 4, with four other names of the ledger, 0 to 6 of them failed too, so those six depend on their leaders. Three failed only under version 5, and were not traced:
-  `SubmissionQueueTest.sendsAProposalToEachLeaderOnceAndThenWithAGrowingDelay` and `StreamingTest.theNextLeaderCannotMakeTheCurrentOneAGatewayOrFillTheNetwork`, which passed there with another name,
-  and `PlantedFaultTest.aCommitQuorumOneUnitTooSmallIsCaught`, in which another invariant caught the fault first. The tenth, in `BacklogRecoveryTest`, expected another leader, and was not repeated.
+  Under version 4, with four other names of the ledger, 0 to 6 of them failed too, so those six depend on their leaders. The other four are [traced below](#four-simulator-cases-under-version-5).
   Their seeds were not changed: the default stays 4, and 18 random scenarios, the tests of held records and one upgrade run under 5.
 - `upgrade/later-version.json` of the test vectors had version 5 as its unknown one, and now has 127.
+
+## Four simulator cases under version 5
+
+They fail with `-Dcirrane.rulesVersion=5`, and `BacklogRecoveryTest` with its version changed. No trace led to a rule of version 5.
+
+| Case | Trace |
+| --- | --- |
+| `SubmissionQueueTest.sendsAProposalToEachLeaderOnceAndThenWithAGrowingDelay` | The delays grow (842, 1,318, 2,080 and 4,160 ms), and five copies fit in the 10 s where the test counts four. Why they start lower was not traced. |
+| `StreamingTest.theNextLeaderCannotMakeTheCurrentOneAGatewayOrFillTheNetwork` | The leader forwards all 48 parts, the first six each to one node. By reading, it is its group's relay in that view: a current leader is never a gateway for inputs. |
+| `PlantedFaultTest.aCommitQuorumOneUnitTooSmallIsCaught` | The fault is caught, by `UNJUSTIFIED_VOTE`, before the two invariants that the test names |
+| `BacklogRecoveryTest.noNodeObjectsWhileTheBacklogOfAnOutageDrains` | **An open bug.** The leader has 14% of a core, and proposes every 430 ms. After 25 such blocks, 17 followers hear nothing of it for the 400 ms of a view timeout, and end its term. Nobody objects, and the backlog keeps falling. |
+
+In the last case the leader's replica thread is busy, and that thread also sends the heartbeats. `knownIssueALeaderThatIsBusyWithABacklogCountsAsSilent` pins it. It may explain some of the honest terms that ended on 600 nodes, which is unchecked.
+No fix was tried, because a change to pacing needs a run at that size.
 
 ## What it leaves out
 

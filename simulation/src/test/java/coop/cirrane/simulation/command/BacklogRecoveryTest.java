@@ -1,10 +1,12 @@
 package coop.cirrane.simulation.command;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import coop.cirrane.consensus.protocol.Message;
 import coop.cirrane.core.epoch.ProposalType;
+import coop.cirrane.core.epoch.RulesVersion;
 import coop.cirrane.core.proposal.KeyChange;
 import coop.cirrane.core.proposal.SignedProposal;
 import coop.cirrane.simulation.cluster.ClusterOptions;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -43,24 +46,8 @@ class BacklogRecoveryTest {
 
   @Test
   void noNodeObjectsWhileTheBacklogOfAnOutageDrains() {
-    startCluster();
-    offerLoad(3);
-    cluster.getNetwork().setFilter((_, _, _) -> false);
-    offerLoad(12);
-    cluster.getNetwork().heal();
-    offerLoad(3);
-
+    Set<SimulatedNode> objectors = runOutage(RulesVersion.FOURTH);
     SimulatedNode leader = cluster.getLeader();
-    Set<SimulatedNode> objectors = new HashSet<>();
-    cluster
-        .getNetwork()
-        .setFilter(
-            (sender, _, message) -> {
-              if (message instanceof Message.Objection) {
-                objectors.add(sender);
-              }
-              return true;
-            });
     for (int step = 0; step < 3; step++) {
       long backlogCount = offeredCount - openedCount;
       assertTrue(backlogCount > 2 * RATE, "a backlog of only " + backlogCount + " proposals");
@@ -71,13 +58,50 @@ class BacklogRecoveryTest {
     }
   }
 
-  private void startCluster() {
+  /**
+   * Expected: the same leader. The version draws the leaders, and this one's replica thread sends
+   * no heartbeat for a view timeout. See journal/rules-version-5.md.
+   */
+  @Test
+  @Tag("known-issue")
+  void knownIssueALeaderThatIsBusyWithABacklogCountsAsSilent() {
+    Set<SimulatedNode> objectors = runOutage(RulesVersion.FIFTH);
+    SimulatedNode leader = cluster.getLeader();
+    offerLoad(12);
+    assertEquals(Set.of(), objectors);
+    assertNotEquals(leader, cluster.getLeader());
+  }
+
+  /** Returns 3 s after the outage, with a set that collects the nodes that object from then on. */
+  private Set<SimulatedNode> runOutage(int rulesVersion) {
+    startCluster(rulesVersion);
+    offerLoad(3);
+    cluster.getNetwork().setFilter((_, _, _) -> false);
+    offerLoad(12);
+    cluster.getNetwork().heal();
+    offerLoad(3);
+
+    Set<SimulatedNode> objectors = new HashSet<>();
+    cluster
+        .getNetwork()
+        .setFilter(
+            (sender, _, message) -> {
+              if (message instanceof Message.Objection) {
+                objectors.add(sender);
+              }
+              return true;
+            });
+    return objectors;
+  }
+
+  private void startCluster(int rulesVersion) {
     List<Integer> weights =
         IntStream.range(0, NODE_COUNT)
             .mapToObj(index -> index < 14 ? 27_000 / (index + 3) : NODE_COUNT - index)
             .toList();
     cluster =
         new ClusterOptions(1, weights)
+            .setRulesVersion(rulesVersion)
             .setConfig(Configs.create(true))
             .setCosts(CostModel.ONE_CORE)
             .setVotePattern(VotePattern.EXTERNAL)
