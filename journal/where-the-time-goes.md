@@ -338,3 +338,16 @@ At 6,000/s the followers now have room, and commits take 316 ms in place of 500.
 | 768 MB: 1,359 | The median node had 760 MB before the pause, and 968 after it | Not traced |
 
 We did not alternate `127ca6cb` and `6b4bab34`. Within the first run above, two leaders on different machines had 142 and about 115 ms between their blocks under the same build.
+
+## The peak under faults on one machine
+
+One run of the single-machine load test with all of these changes, on an idle machine, beside one run of `5c34c2db` some hours earlier. No proposal failed in either. Both miss the limits for the pause and for the wait beyond it.
+
+| | `5c34c2db` | After |
+| --- | --- | --- |
+| p99, delayed votes | 125 ms | 123 ms |
+| p99, weight changes | 148 ms | 137 ms |
+| p99, pause | 976 ms | 632 ms |
+| p99, restart | 286 ms | 335 ms |
+| Longest wait beyond the pause | 8.8 s | 7.1 s |
+| Restart | 7.4 s | 7.0 s |
